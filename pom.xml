@@ -8,24 +8,24 @@
   <name>Shardfence</name>
 
   <modules>
-    <module>model</module>
-    <module>protocol</module>
-    <module>fakes</module>
-    <module>raft</module>
-    <module>coordinator</module>
-    <module>shard</module>
+    <module>core/protocol</module>
+    <module>core/raft</module>
+    <module>core/coordinator</module>
+    <module>core/shard</module>
+    <module>core/routing</module>
+    <module>runtime/config</module>
+    <module>runtime/httpapi</module>
+    <module>runtime/transport</module>
+    <module>runtime/storage</module>
+    <module>runtime/server</module>
     <module>client</module>
-    <module>checker</module>
-    <module>recording</module>
-    <module>config</module>
-    <module>httpapi</module>
-    <module>transport</module>
-    <module>storage</module>
-    <module>server</module>
-    <module>api</module>
-    <module>simulator</module>
-    <module>bench</module>
     <module>cli</module>
+    <module>verification/model</module>
+    <module>verification/fakes</module>
+    <module>verification/checker</module>
+    <module>verification/recording</module>
+    <module>verification/simulator</module>
+    <module>verification/bench</module>
   </modules>
 
   <properties>

@@ -6,18 +6,30 @@
     <artifactId>shardfence-parent</artifactId>
     <version>0.2.0</version>
   </parent>
-  <artifactId>shardfence-client</artifactId>
+  <artifactId>shardfence-api</artifactId>
   <dependencies>
     <dependency>
       <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-protocol</artifactId>
+      <artifactId>shardfence-httpapi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-fakes</artifactId>
+      <artifactId>shardfence-routing</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.shardfence</groupId>
+      <artifactId>shardfence-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -18,11 +18,11 @@
   </fileSets>
   <files>
     <file>
-      <source>../api/src/main/resources/io/shardfence/api/local/node-jvm.options</source>
+      <source>../client/src/main/resources/io/shardfence/api/local/node-jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
-      <source>../api/src/main/resources/io/shardfence/api/local/coordinator-jvm.options</source>
+      <source>../client/src/main/resources/io/shardfence/api/local/coordinator-jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>

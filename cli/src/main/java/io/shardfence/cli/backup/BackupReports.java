@@ -3,7 +3,7 @@ package io.shardfence.cli.backup;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
-import io.shardfence.client.SnapshotSink.Header;
+import io.shardfence.routing.SnapshotSink.Header;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;

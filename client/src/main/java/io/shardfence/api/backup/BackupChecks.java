@@ -1,0 +1,110 @@
+package io.shardfence.api.backup;
+
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Positions;
+import io.shardfence.routing.SnapshotSink.Header;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks that intact snapshots form one backup. */
+final class BackupChecks {
+    private BackupChecks() {}
+
+    /** What all the snapshots of one backup have in common. */
+    private record Origin(String clusterId, int chunkCount, long mapVersion, String stopId) {
+        String describeOrigin() {
+            return "map version " + mapVersion + ", stop '" + stopId + "', cluster " + clusterId;
+        }
+    }
+
+    private record Claim(int start, int end, int shard) {}
+
+    static List<String> findProblems(List<SnapshotInfo> snapshots) {
+        if (snapshots.isEmpty()) {
+            return List.of("it holds no intact snapshot");
+        }
+        List<String> problems = new ArrayList<>(findForeignSnapshots(snapshots));
+        problems.addAll(findMissingOrRepeatedShards(snapshots));
+        // Any problem above would show again as one gap or overlap for each range of the shard.
+        return problems.isEmpty() ? findGapsAndOverlaps(snapshots) : problems;
+    }
+
+    /** Compares with the most common origin, so that the report names the odd shards rather than all the others. */
+    private static List<String> findForeignSnapshots(List<SnapshotInfo> snapshots) {
+        Map<Origin, Integer> counts = new LinkedHashMap<>();
+        snapshots.forEach(snapshot -> getOrigins(snapshot).forEach(origin -> counts.merge(origin, 1, Integer::sum)));
+        Origin expected =
+                Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
+        return snapshots.stream()
+                .filter(snapshot -> !getOrigins(snapshot).contains(expected))
+                .map(snapshot -> "shard " + snapshot.header().shard() + " ("
+                        + snapshot.path().getFileName()
+                        + ") is from another backup: it has "
+                        + getOrigins(snapshot).get(0).describeOrigin() + ", but others have "
+                        + expected.describeOrigin())
+                .toList();
+    }
+
+    private static List<Origin> getOrigins(SnapshotInfo snapshot) {
+        Header header = snapshot.header();
+        return header.stopIds().stream()
+                .map(stopId -> new Origin(header.clusterId(), header.chunkCount(), header.mapVersion(), stopId))
+                .toList();
+    }
+
+    private static List<String> findMissingOrRepeatedShards(List<SnapshotInfo> snapshots) {
+        List<String> problems = new ArrayList<>();
+        Map<Integer, SnapshotInfo> byShard = new TreeMap<>();
+        // A shard that was added during the stop owns nothing, so its snapshot is optional.
+        int shardCount = Integer.MAX_VALUE;
+        for (SnapshotInfo snapshot : snapshots) {
+            shardCount = Math.min(shardCount, snapshot.header().shardCount());
+            SnapshotInfo other = byShard.put(snapshot.header().shard(), snapshot);
+            if (other != null) {
+                problems.add("shard " + snapshot.header().shard() + " has two snapshots, "
+                        + other.path().getFileName() + " and " + snapshot.path().getFileName());
+            }
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            if (!byShard.containsKey(shard)) {
+                problems.add("an intact snapshot of shard " + shard + " is missing");
+            }
+        }
+        return problems;
+    }
+
+    private static List<String> findGapsAndOverlaps(List<SnapshotInfo> snapshots) {
+        ChunkSpace space = new ChunkSpace(snapshots.get(0).header().chunkCount());
+        List<Claim> claims = snapshots.stream()
+                .map(SnapshotInfo::header)
+                .flatMap(header -> header.chunks().stream()
+                        .map(range -> new Claim(range.getStart(), range.getEnd(), header.shard())))
+                .sorted(Comparator.comparingInt(Claim::start))
+                .toList();
+        List<String> problems = new ArrayList<>();
+        Claim furthest = new Claim(0, 0, -1);
+        for (Claim claim : claims) {
+            if (claim.start() > furthest.end()) {
+                problems.add("no shard claims " + describePositions(space, furthest.end(), claim.start()));
+            } else if (claim.start() < furthest.end()) {
+                problems.add("shard " + furthest.shard() + " and shard " + claim.shard() + " both claim "
+                        + describePositions(space, claim.start(), Math.min(claim.end(), furthest.end())));
+            }
+            furthest = claim.end() > furthest.end() ? claim : furthest;
+        }
+        if (furthest.end() < space.chunkCount()) {
+            problems.add("no shard claims " + describePositions(space, furthest.end(), space.chunkCount()));
+        }
+        return problems;
+    }
+
+    private static String describePositions(ChunkSpace space, int startChunk, int endChunk) {
+        return "positions " + Positions.formatHex(space.getFirstPosition(startChunk)) + " to "
+                + Positions.formatHex(space.getLastPosition(endChunk - 1));
+    }
+}

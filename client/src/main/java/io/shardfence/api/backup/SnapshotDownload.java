@@ -1,0 +1,109 @@
+package io.shardfence.api.backup;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.config.DurableFiles;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.routing.SnapshotSink;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Streams one shard's snapshot into a file. The client requests a bounded number of pages ahead of the writer. */
+public final class SnapshotDownload {
+    /** A snapshot lives on one replica, so losing that replica means starting again on the next leader. */
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
+    private final SnapshotWriter writer;
+    private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+    private SnapshotSink.@Nullable Header header;
+    private @Nullable SnapshotInfo result;
+
+    /** Work that the event loop hands to the writing thread. */
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private SnapshotDownload(SnapshotWriter writer) {
+        this.writer = writer;
+    }
+
+    /**
+     * Blocks until {@code output} is complete and durable. On failure an existing {@code output} is untouched.
+     *
+     * @throws AdminException {@code rejected} if no acknowledged stop is in effect, {@code invalid} or {@code retryable}
+     */
+    public static SnapshotInfo downloadSnapshot(ShardfenceClient client, int shard, Path output)
+            throws IOException, InterruptedException {
+        if (Files.exists(output) && !Files.isRegularFile(output)) {
+            throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
+        }
+        DurableFiles.createDirectories(
+                Objects.requireNonNull(output.toAbsolutePath().getParent()));
+        return downloadIntoExistingDirectory(client, shard, output);
+    }
+
+    static SnapshotInfo downloadIntoExistingDirectory(ShardfenceClient client, int shard, Path output)
+            throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try (SnapshotWriter writer = new SnapshotWriter(output)) {
+                SnapshotDownload download = new SnapshotDownload(writer);
+                try {
+                    return download.runSteps(client, shard);
+                } catch (AdminException e) {
+                    // Before the cut, the client has already retried for its whole timeout.
+                    boolean wasInterrupted = download.header != null
+                            && e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
+                    if (!wasInterrupted || attempt == MAX_ATTEMPT_COUNT) {
+                        throw e;
+                    }
+                }
+            }
+        }
+    }
+
+    private SnapshotInfo runSteps(ShardfenceClient client, int shard) throws IOException, InterruptedException {
+        client.streamSnapshot(shard, new QueueingSink());
+        while (result == null) {
+            steps.take().run();
+        }
+        return result;
+    }
+
+    private final class QueueingSink implements SnapshotSink {
+        @Override
+        public void onOpen(Header opened) {
+            steps.add(() -> {
+                header = opened;
+                writer.writeHeader(opened);
+            });
+        }
+
+        @Override
+        public void onRows(List<Row> rows, Runnable resume) {
+            steps.add(() -> {
+                resume.run();
+                writer.writeRows(rows);
+            });
+        }
+
+        @Override
+        public void onComplete() {
+            steps.add(() -> result = writer.commitFile(Objects.requireNonNull(header)));
+        }
+
+        @Override
+        public void onFailure(Outcome outcome) {
+            steps.add(() -> {
+                throw new AdminException(outcome);
+            });
+        }
+    }
+}

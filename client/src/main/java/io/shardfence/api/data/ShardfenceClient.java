@@ -1,0 +1,186 @@
+package io.shardfence.api.data;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.data.RequestTracker.Failure;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.routing.ClusterClient;
+import io.shardfence.routing.DataResult;
+import io.shardfence.routing.DataResult.Status;
+import io.shardfence.routing.QueryResult;
+import io.shardfence.routing.SnapshotSink;
+import io.shardfence.transport.EventLoopRuntime;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Reads and writes rows, sending each operation straight to the leader of its shard. Share one instance between all
+ * threads: concurrent operations are batched.
+ *
+ * <p>Operations on one key are linearizable, and are retried through moves and failovers without ever applying a write
+ * twice. Operations that are pending at the same time may take effect in any order. A failure completes the future
+ * with a {@link ShardfenceException}.
+ *
+ * <p>Futures complete on the client's only I/O thread, so a dependent stage that blocks must use an {@code Async}
+ * method.
+ */
+public final class ShardfenceClient implements AutoCloseable {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final RequestTracker tracker = new RequestTracker();
+    private final EventLoopRuntime runtime;
+    private final ClusterClient client;
+    private final long timeoutMs;
+
+    private ShardfenceClient(ClusterFile file, long timeoutMs) {
+        this.timeoutMs = timeoutMs;
+        runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests("the client failed: " + cause));
+        client = runtime.callOnEventLoop(
+                () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology()));
+        runtime.addEndpoint(client);
+    }
+
+    /** Reads the cluster file. Connections open on first use. */
+    public static ShardfenceClient connect(Path clusterFile) {
+        return connect(ClusterFile.load(clusterFile), DEFAULT_TIMEOUT);
+    }
+
+    /** {@code timeout} bounds each request, retries included. */
+    public static ShardfenceClient connect(ClusterFile file, Duration timeout) {
+        if (timeout.toMillis() < 1) {
+            throw new IllegalArgumentException("timeout must be at least 1 ms, but is " + timeout);
+        }
+        return new ShardfenceClient(file, timeout.toMillis());
+    }
+
+    public CompletableFuture<Optional<byte[]>> get(byte[] key) {
+        return execute(OperationKind.OPERATION_KIND_GET, ByteString.copyFrom(key), ByteString.EMPTY)
+                .thenApply(result ->
+                        requireDefinite(result) ? Optional.of(result.value().toByteArray()) : Optional.empty());
+    }
+
+    public CompletableFuture<Boolean> exists(byte[] key) {
+        return executeForMatch(OperationKind.OPERATION_KIND_EXISTS, key, ByteString.EMPTY);
+    }
+
+    /** Completes once the write is on disk at a quorum of its shard. */
+    public CompletableFuture<Void> set(byte[] key, byte[] value) {
+        return execute(OperationKind.OPERATION_KIND_SET, ByteString.copyFrom(key), ByteString.copyFrom(value))
+                .thenAccept(ShardfenceClient::requireDefinite);
+    }
+
+    /** Completes with whether the row was written. */
+    public CompletableFuture<Boolean> setIfAbsent(byte[] key, byte[] value) {
+        return executeForMatch(OperationKind.OPERATION_KIND_SET_IF_ABSENT, key, ByteString.copyFrom(value));
+    }
+
+    /** Completes with whether the row was written. */
+    public CompletableFuture<Boolean> setIfPresent(byte[] key, byte[] value) {
+        return executeForMatch(OperationKind.OPERATION_KIND_SET_IF_PRESENT, key, ByteString.copyFrom(value));
+    }
+
+    /** Completes with whether the row existed. */
+    public CompletableFuture<Boolean> delete(byte[] key) {
+        return executeForMatch(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY);
+    }
+
+    /** Reads a page of keys. A scan from {@link KeyPage#FIRST} returns each key that exists throughout exactly once. */
+    public CompletableFuture<KeyPage> scanKeys(RowCursor from, int maxKeyCount) {
+        if (maxKeyCount < 1) {
+            throw new IllegalArgumentException("maxKeyCount must be positive, but is " + maxKeyCount);
+        }
+        return submitQuery(callback -> client.scanKeys(from, maxKeyCount, timeoutMs, callback))
+                .thenApply(page -> new KeyPage(
+                        page.getRowsList().stream().map(Row::getKey).toList(),
+                        page.hasNext() ? Optional.of(page.getNext()) : Optional.empty()));
+    }
+
+    /** Runs any operation without copying its bytes. The future never fails: a failure is a status of the result. */
+    public CompletableFuture<DataResult> execute(OperationKind kind, ByteString key, ByteString value) {
+        return tracker.submitRequest(
+                runtime,
+                key.size() + value.size(),
+                failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()),
+                callback -> client.execute(kind, key, value, timeoutMs, callback));
+    }
+
+    /** Reads the chunk indexes that {@code shard} itself says it owns, ascending and merged. */
+    public CompletableFuture<List<ChunkRange>> listChunks(int shard) {
+        return submitQuery(callback -> client.listChunks(shard, timeoutMs, callback))
+                .thenApply(ShardQueryReply::getChunksList);
+    }
+
+    /** Sends an operator's request over the binary protocol. The future never fails: the reply is then retryable. */
+    public CompletableFuture<AdminReply> sendAdminRequest(AdminRequest request, Duration timeout) {
+        return tracker.submitRequest(
+                runtime,
+                request.getSerializedSize(),
+                failure -> ClusterClient.createRetryableReply(request, failure.reason()),
+                callback -> client.sendAdminRequest(request, timeout.toMillis(), callback));
+    }
+
+    /**
+     * Streams a snapshot of {@code shard}, if an acknowledged stop is in effect. {@code sink} must neither block nor
+     * throw, and may resume the stream from any thread.
+     */
+    public void streamSnapshot(int shard, SnapshotSink sink) {
+        CompletableFuture<Outcome> end = tracker.submitRequest(
+                runtime,
+                0,
+                failure -> Outcomes.createOutcome(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, failure.reason()),
+                callback -> client.streamSnapshot(shard, timeoutMs, new ForwardingSink(runtime, sink, callback)));
+        var unused = end.thenAccept(outcome -> {
+            if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+                sink.onComplete();
+            } else {
+                sink.onFailure(outcome);
+            }
+        });
+    }
+
+    /** Closes the connections. Requests that are still pending fail as {@code UNKNOWN}. */
+    @Override
+    public void close() {
+        runtime.close();
+        tracker.failRequests("the client is closed");
+    }
+
+    private CompletableFuture<Boolean> executeForMatch(OperationKind kind, byte[] key, ByteString value) {
+        return execute(kind, ByteString.copyFrom(key), value).thenApply(ShardfenceClient::requireDefinite);
+    }
+
+    /** Returns whether the row matched, and throws for a failure. */
+    private static boolean requireDefinite(DataResult result) {
+        if (result.isFailure()) {
+            throw new ShardfenceException(result.status(), result.reason());
+        }
+        return result.status() == Status.OK;
+    }
+
+    private CompletableFuture<ShardQueryReply> submitQuery(Consumer<Consumer<QueryResult>> starter) {
+        return tracker.submitRequest(runtime, 0, ShardfenceClient::createFailedQuery, starter)
+                .thenApply(result -> {
+                    if (!result.isOk()) {
+                        throw new ShardfenceException(Status.UNAVAILABLE, result.reason());
+                    }
+                    return result.reply();
+                });
+    }
+
+    private static QueryResult createFailedQuery(Failure failure) {
+        return new QueryResult(ShardQueryReply.getDefaultInstance(), 0, failure.reason());
+    }
+}

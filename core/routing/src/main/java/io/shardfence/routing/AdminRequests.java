@@ -1,0 +1,190 @@
+package io.shardfence.routing;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends requests to the coordinators, with retries and hedging. The first definite reply of any attempt wins. */
+final class AdminRequests {
+    private static final int MAX_PENDING_REQUESTS = 4_096;
+    private static final long MAX_ATTEMPT_TIMEOUT_MS = 30_000;
+    /** Reserved at the end of the timeout, so that a coordinator's list of blockers arrives before the deadline. */
+    private static final long MAX_REPLY_MARGIN_MS = 1_000;
+
+    private static final long MIN_HEDGE_DELAY_MS = 50;
+    private static final long MAX_HEDGE_BACKOFF_MS = 1_000;
+    /** A step-down has no command id, so each hedge could cause another election. */
+    private static final long STEP_DOWN_HEDGE_DELAY_MS = 3_000;
+
+    private final Environment env;
+    private final PeerHealth health;
+    private final LatencyEstimator latency = new LatencyEstimator(MIN_HEDGE_DELAY_MS);
+    private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+    private List<Integer> coordinators = List.of();
+    private long nextRequestId;
+    private int leader;
+    private int pendingCount;
+
+    private record Attempt(Call call, int node, long sentMs) {}
+
+    AdminRequests(Environment env, PeerHealth health) {
+        this.env = env;
+        this.health = health;
+        this.nextRequestId = env.random().nextLong();
+    }
+
+    void setCoordinators(List<Integer> nodeIds) {
+        coordinators = nodeIds;
+    }
+
+    void sendRequest(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
+        if (pendingCount >= MAX_PENDING_REQUESTS || coordinators.isEmpty()) {
+            String reason = coordinators.isEmpty()
+                    ? "the topology has no coordinator"
+                    : "the client already has " + MAX_PENDING_REQUESTS + " coordinator requests pending";
+            env.scheduler().defer(() -> callback.accept(createRetryableReply(request, reason)));
+            return;
+        }
+        pendingCount++;
+        new Call(request, timeoutMs, callback).sendAttempt();
+    }
+
+    void onReply(AdminReply reply) {
+        Attempt attempt = attempts.remove(reply.getRequestId());
+        if (attempt != null) {
+            health.recordReply(attempt.node());
+            attempt.call().onReply(attempt, reply);
+        }
+    }
+
+    void onDisconnect(int peer) {
+        for (Attempt attempt : List.copyOf(attempts.values())) {
+            if (attempt.node() == peer && attempt.call().lastNode == peer) {
+                attempt.call().scheduleRetry();
+            }
+        }
+    }
+
+    static AdminReply createRetryableReply(AdminRequest request, String reason) {
+        return Outcomes.createFailure(request, Outcomes.createRetryable(reason));
+    }
+
+    /** One request and all of its attempts. */
+    private final class Call {
+        private final AdminRequest request;
+        private final Consumer<AdminReply> callback;
+        private final long deadlineMs;
+        private final Cancellable deadlineTimer;
+        private final List<Long> requestIds = new ArrayList<>();
+        private Cancellable attemptTimer = () -> {};
+        private AdminReply replyAtDeadline;
+        private int lastNode;
+        private int hedgeCount;
+
+        Call(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
+            this.request = request;
+            this.callback = callback;
+            this.deadlineMs = env.scheduler().getNowMs() + timeoutMs;
+            this.replyAtDeadline = createRetryableReply(request, "no coordinator replied within " + timeoutMs + " ms");
+            this.deadlineTimer = env.scheduler().schedule(timeoutMs, () -> finishCall(replyAtDeadline));
+        }
+
+        void sendAttempt() {
+            long nowMs = env.scheduler().getNowMs();
+            long remainingMs = deadlineMs - nowMs;
+            long timeoutMs = remainingMs - Math.min(MAX_REPLY_MARGIN_MS, remainingMs / 10);
+            long requestId = nextRequestId++;
+            lastNode = chooseCoordinator();
+            requestIds.add(requestId);
+            attempts.put(requestId, new Attempt(this, lastNode, nowMs));
+            AdminRequest.Builder attempt = request.toBuilder()
+                    .setRequestId(requestId)
+                    .setTimeoutMs((int) Math.max(1, Math.min(MAX_ATTEMPT_TIMEOUT_MS, timeoutMs)));
+            attemptTimer = env.scheduler().schedule(getHedgeDelayMs(), this::sendHedge);
+            env.network()
+                    .send(
+                            lastNode,
+                            Lane.CONTROL,
+                            Envelope.newBuilder().setAdminRequest(attempt).build());
+        }
+
+        void onReply(Attempt attempt, AdminReply reply) {
+            if (reply.getLeaderNode() != 0) {
+                leader = reply.getLeaderNode();
+            }
+            Outcome outcome = Outcomes.getOutcome(reply);
+            if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                // A command's latency includes its drain, and a hedged call's includes a failover.
+                if (!request.hasCommand() || hedgeCount == 0) {
+                    latency.addSample(
+                            Math.min(MAX_HEDGE_BACKOFF_MS, env.scheduler().getNowMs() - attempt.sentMs()));
+                }
+                finishCall(reply);
+                return;
+            }
+            if (outcome.getBlockersCount() > 0
+                    || Outcomes.getOutcome(replyAtDeadline).getBlockersCount() == 0) {
+                replyAtDeadline = reply;
+            }
+            if (attempt.node() == lastNode) {
+                scheduleRetry();
+            }
+        }
+
+        void scheduleRetry() {
+            attemptTimer.cancel();
+            attemptTimer = env.scheduler().schedule(Backoff.getDelayMs(requestIds.size()), this::sendAttempt);
+        }
+
+        private void sendHedge() {
+            env.tracer().hitProbe(ClientProbe.ADMIN_REQUEST_HEDGED);
+            hedgeCount++;
+            sendAttempt();
+        }
+
+        private long getHedgeDelayMs() {
+            if (request.hasStepDown()) {
+                return STEP_DOWN_HEDGE_DELAY_MS;
+            }
+            return latency.getTimeoutMs() + Math.min(MAX_HEDGE_BACKOFF_MS, hedgeCount * MIN_HEDGE_DELAY_MS / 2);
+        }
+
+        /** Prefers the leader, which saves the forwarding, unless it was just tried or any replica can answer. */
+        private int chooseCoordinator() {
+            if (request.hasCommand() && lastNode == 0 && coordinators.contains(env.nodeId())) {
+                // The local replica knows the leader better than this client, and follows an election without a retry.
+                return env.nodeId();
+            }
+            boolean needsLeader = !request.hasRoutePage() && !request.hasTopology();
+            if (needsLeader && hedgeCount == 0 && leader != lastNode && isUsable(leader)) {
+                return leader;
+            }
+            int index = lastNode == 0 ? env.random().nextInt(coordinators.size()) : coordinators.indexOf(lastNode);
+            return Topologies.getNextNode(coordinators, index, this::isUsable);
+        }
+
+        private boolean isUsable(int node) {
+            return coordinators.contains(node) && !health.isSuspected(node);
+        }
+
+        private void finishCall(AdminReply reply) {
+            deadlineTimer.cancel();
+            attemptTimer.cancel();
+            requestIds.forEach(attempts::remove);
+            pendingCount--;
+            callback.accept(reply);
+        }
+    }
+}

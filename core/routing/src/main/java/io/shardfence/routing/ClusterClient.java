@@ -1,0 +1,123 @@
+package io.shardfence.routing;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.Endpoint;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ListChunks;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScanKeys;
+import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.Topology;
+import java.util.function.Consumer;
+
+/**
+ * Routes and retries requests through moves and failovers. It performs no I/O and is confined to the scheduler's
+ * thread. Every callback runs exactly once, on that thread, and never within the call that registered it.
+ */
+public final class ClusterClient implements Endpoint {
+    private final Environment env;
+    private final PeerHealth health;
+    private final AdminRequests admin;
+    private final TopologyCache topology;
+    private final DataOperations operations;
+    private final ShardQueries queries;
+
+    public ClusterClient(Environment env, Topology seed) {
+        this.env = env;
+        health = new PeerHealth(env.scheduler());
+        admin = new AdminRequests(env, health);
+        topology = new TopologyCache(env, admin, seed);
+        RouteTable routes = new RouteTable(env, topology, admin);
+        LeaderCache leaders = new LeaderCache(topology, health);
+        operations = new DataOperations(env, routes, leaders, health);
+        queries = new ShardQueries(env, routes, leaders, health);
+    }
+
+    public Topology getTopology() {
+        return topology.getTopology();
+    }
+
+    /** Adopts {@code candidate} if its version is higher. The client also fetches a topology when it needs one. */
+    public void setTopology(Topology candidate) {
+        topology.setTopology(candidate);
+    }
+
+    /** Returns the number of reads and writes that have no final result yet. */
+    public int getPendingCount() {
+        return operations.getPendingCount();
+    }
+
+    /**
+     * Reads or writes one key, applying a write at most once. Concurrent operations may take effect in any order, except
+     * unconditional SETs of one key, which take effect in the order of the calls.
+     */
+    public void execute(
+            OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
+        operations.execute(kind, key, value, timeoutMs, callback);
+    }
+
+    /**
+     * Sends {@code request} to the coordinators until one gives a definite reply. After {@code timeoutMs} the reply is
+     * {@code retryable}: in {@code command} for a command, with any blockers that were reported, and else in
+     * {@code error}.
+     */
+    public void sendAdminRequest(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
+        admin.sendRequest(request, timeoutMs, callback);
+    }
+
+    /** Returns the reply with which {@link #sendAdminRequest} reports that the outcome of {@code request} is unknown. */
+    public static AdminReply createRetryableReply(AdminRequest request, String reason) {
+        return AdminRequests.createRetryableReply(request, reason);
+    }
+
+    /** Reads the chunks that {@code shard} itself says it owns, linearizably. */
+    public void listChunks(int shard, long timeoutMs, Consumer<QueryResult> callback) {
+        queries.sendToLeader(
+                ShardQuery.newBuilder().setShard(shard).setListChunks(ListChunks.getDefaultInstance()),
+                timeoutMs,
+                callback);
+    }
+
+    /** Reads one page of keys from the owner of {@code from}. Only a page without {@code next} is the last. */
+    public void scanKeys(RowCursor from, int maxKeyCount, long timeoutMs, Consumer<QueryResult> callback) {
+        ScanKeys.Builder scan = ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(maxKeyCount);
+        queries.sendToLeader(ShardQuery.newBuilder().setScanKeys(scan), timeoutMs, callback);
+    }
+
+    /** Streams a snapshot of {@code shard}, if an acknowledged stop is in effect. {@code timeoutMs} is per request. */
+    public void streamSnapshot(int shard, long timeoutMs, SnapshotSink sink) {
+        new SnapshotStream(env, admin, queries, shard, timeoutMs, sink).start();
+    }
+
+    @Override
+    public void onMessage(int peer, Envelope message) {
+        switch (message.getBodyCase()) {
+            case DATA_REPLY -> operations.onReply(peer, message.getDataReply());
+            case ADMIN_REPLY -> admin.onReply(message.getAdminReply());
+            case SHARD_QUERY_REPLY -> queries.onReply(peer, message.getShardQueryReply());
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onUnsent(int peer, Envelope message) {
+        if (message.hasDataRequest()) {
+            health.markSuspected(peer);
+            operations.onUnsent(message.getDataRequest());
+        }
+    }
+
+    @Override
+    public void onDisconnect(int peer) {
+        if (peer > 0) {
+            health.markSuspected(peer);
+            operations.onDisconnect(peer);
+            admin.onDisconnect(peer);
+            queries.onDisconnect(peer);
+        }
+    }
+}

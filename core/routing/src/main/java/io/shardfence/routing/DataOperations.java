@@ -1,0 +1,368 @@
+package io.shardfence.routing;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.DataReply;
+import io.shardfence.protocol.wire.DataRequest;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Result;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.routing.DataResult.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Retries reads and writes under one session, following the exactly-once rules of {@code data.proto}. */
+final class DataOperations {
+    static final int MAX_PENDING_OPERATIONS = 1 << 16;
+    static final int MAX_PENDING_BYTES = 64 << 20;
+
+    private static final long MIN_SWEEP_INTERVAL_MS = 5;
+    /** The interval grows with the number of pending operations, so that sweeping takes a fixed share of the time. */
+    private static final int SWEPT_OPERATIONS_PER_MS = 1_000;
+    /** A sweep this late shows that this process was paused, and replies may be waiting unread. */
+    private static final long LOCAL_PAUSE_MS = 100;
+    /** A shard holds an operation on a frozen chunk for up to 1 s before it replies. */
+    private static final long SHARD_QUEUE_ALLOWANCE_MS = 1_200;
+    /** The slowest supported link, 10 Mbit/s. */
+    private static final int MIN_BYTES_PER_MS = 1_250;
+
+    /** Covers the transport's reconnect backoff, after which it reports an attempt as unsent. */
+    private static final long CONNECT_ALLOWANCE_MS = 100;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+    private static final int MAX_OVERLOAD_RETRIES = 3;
+    private static final long OVERLOAD_BACKOFF_MS = 20;
+    private static final DataResult SHED_RESULT =
+            DataResult.createFailure(Status.OVERLOADED, "the key's server cannot keep up");
+
+    private final Environment env;
+    private final RouteTable routes;
+    private final LeaderCache leaders;
+    private final PeerHealth health;
+    private final RequestBatcher batcher;
+    private final SendWindows windows = new SendWindows(this::startOperation);
+    private final SetChains chains = new SetChains();
+    private final long session;
+    /** In ascending order of sequence, so the first key is the sequence floor. */
+    private final Long2ObjectLinkedOpenHashMap<PendingOperation> pending = new Long2ObjectLinkedOpenHashMap<>();
+
+    private long nextSequence = 1;
+    private long pendingBytes;
+    private boolean sweepScheduled;
+
+    DataOperations(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health) {
+        this.env = env;
+        this.routes = routes;
+        this.leaders = leaders;
+        this.health = health;
+        this.batcher = new RequestBatcher(env);
+        this.session = env.random().nextLong();
+    }
+
+    int getPendingCount() {
+        return pending.size() + windows.getQueuedCount();
+    }
+
+    void execute(OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
+        DataResult refusal = checkAdmission(key, value);
+        if (refusal != null) {
+            env.scheduler().defer(() -> callback.accept(refusal));
+            return;
+        }
+        long nowMs = env.scheduler().getNowMs();
+        PendingOperation operation = new PendingOperation(kind, key, value, nowMs, timeoutMs, callback);
+        int node = leaders.getLeader(routes.getOwner(operation.position));
+        if (windows.offerOperation(node, operation, chains.addOperation(operation))) {
+            SetChains.onAccepted(operation);
+            pendingBytes += operation.getByteCount();
+            scheduleSweep(nowMs);
+        } else {
+            chains.removeOperation(operation);
+            env.scheduler().defer(() -> callback.accept(SHED_RESULT));
+        }
+    }
+
+    void onReply(int peer, DataReply reply) {
+        health.recordReply(peer);
+        long nowMs = env.scheduler().getNowMs();
+        for (Result result : reply.getResultsList()) {
+            if (result.getSession() != session) {
+                continue;
+            }
+            routes.observeMapVersion(result.getMapVersion());
+            PendingOperation operation = pending.get(result.getSequence());
+            if (operation != null) {
+                onResult(peer, operation, result, nowMs);
+            }
+        }
+        windows.fillWindow(peer, nowMs);
+    }
+
+    void onDisconnect(int peer) {
+        long nowMs = env.scheduler().getNowMs();
+        for (PendingOperation operation : pending.values()) {
+            if (operation.node == peer) {
+                env.tracer().hitProbe(ClientProbe.ATTEMPT_DISCONNECTED);
+                abandonAttempt(operation, "closed or refused the connection", nowMs);
+            }
+        }
+    }
+
+    /** An attempt that never left this process was not applied, whether or not it has been abandoned since. */
+    void onUnsent(DataRequest request) {
+        for (Operation attempt : request.getOperationsList()) {
+            PendingOperation operation = attempt.getSession() == session ? pending.get(attempt.getSequence()) : null;
+            if (operation == null) {
+                continue;
+            }
+            env.tracer().hitProbe(ClientProbe.ATTEMPT_UNSENT);
+            if (operation.isInFlight() && attempt.getAttempt() == operation.attempt) {
+                leaders.onRefusal(operation.shard, operation.node, LeaderCache.NO_NODE);
+                operation.node = LeaderCache.NO_NODE;
+                retryOperation(
+                        operation, "refused the connection", 0, env.scheduler().getNowMs());
+            } else {
+                operation.ambiguousAttemptCount--;
+            }
+        }
+    }
+
+    private @Nullable DataResult checkAdmission(ByteString key, ByteString value) {
+        if (key.size() > Limits.MAX_KEY_BYTES) {
+            return DataResult.createFailure(
+                    Status.INVALID, "key of " + key.size() + " bytes exceeds the limit of " + Limits.MAX_KEY_BYTES);
+        }
+        if (value.size() > Limits.MAX_VALUE_BYTES) {
+            return DataResult.createFailure(
+                    Status.INVALID,
+                    "value of " + value.size() + " bytes exceeds the limit of " + Limits.MAX_VALUE_BYTES);
+        }
+        if (getPendingCount() >= MAX_PENDING_OPERATIONS
+                || pendingBytes + key.size() + value.size() > MAX_PENDING_BYTES) {
+            windows.recordOverload(env.scheduler().getNowMs());
+            return DataResult.createFailure(
+                    Status.OVERLOADED,
+                    getPendingCount() + " operations of " + pendingBytes + " bytes are already pending; the limits are "
+                            + MAX_PENDING_OPERATIONS + " operations and " + MAX_PENDING_BYTES + " bytes");
+        }
+        return null;
+    }
+
+    private void startOperation(PendingOperation operation) {
+        operation.sequence = nextSequence++;
+        operation.firstMapVersion = routes.getMapVersion();
+        SetChains.onStarted(operation);
+        pending.put(operation.sequence, operation);
+        sendAttempt(operation, env.scheduler().getNowMs());
+    }
+
+    private void sendAttempt(PendingOperation operation, long nowMs) {
+        int shard = routes.getOwner(operation.position);
+        int node = leaders.getLeader(shard);
+        if (node == LeaderCache.NO_NODE) {
+            operation.shard = shard;
+            windows.releaseSlot(operation);
+            operation.failureCause = "is not in the topology, and no coordinator has sent a newer one";
+            return;
+        }
+        if (operation.attempt > 0
+                && operation.deadlineMs - nowMs < CONNECT_ALLOWANCE_MS
+                && health.isSuspected(node)
+                && !operation.mayBeApplied()) {
+            // An attempt that is still in flight at the deadline would turn a definite failure into UNKNOWN.
+            return;
+        }
+        if (operation.attempt == 0) {
+            operation.firstSentMs = nowMs;
+        } else if (operation.mayBeApplied()) {
+            env.tracer()
+                    .hitProbe(
+                            shard == operation.shard
+                                    ? ClientProbe.AMBIGUOUS_WRITE_RETRIED
+                                    : ClientProbe.AMBIGUOUS_WRITE_FOLLOWED_CHUNK);
+        }
+        operation.attempt++;
+        operation.shard = shard;
+        operation.node = node;
+        operation.sentMs = nowMs;
+        operation.dueMs = nowMs + PeerHealth.MIN_SILENCE_TIMEOUT_MS;
+        batcher.addOperation(
+                node,
+                Operation.newBuilder()
+                        .setShard(shard)
+                        .setKind(operation.kind)
+                        .setKey(operation.key)
+                        .setValue(operation.value)
+                        .setSession(session)
+                        .setSequence(operation.sequence)
+                        .setSequenceFloor(pending.firstLongKey())
+                        .setAttempt(operation.attempt)
+                        .setMapVersion(routes.getMapVersion())
+                        .setFirstMapVersion(operation.firstMapVersion)
+                        .setAmbiguous(operation.ambiguousAttemptCount > 0 || SetChains.hasSuccessor(operation))
+                        .setChainStart(SetChains.getChainStart(operation))
+                        .build());
+    }
+
+    private void onResult(int peer, PendingOperation operation, Result result, long nowMs) {
+        boolean current = operation.isInFlight() && result.getAttempt() == operation.attempt;
+        ResultCode code = result.getCode();
+        if (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH) {
+            // Late replies are sampled too, or a timeout below the real latency could never grow.
+            health.recordLatency(peer, nowMs - (result.getAttempt() == 1 ? operation.firstSentMs : operation.sentMs));
+            if (!current) {
+                env.tracer().hitProbe(ClientProbe.RESULT_OF_EARLIER_ATTEMPT_ACCEPTED);
+            }
+            Status status = code == ResultCode.RESULT_CODE_OK ? Status.OK : Status.NO_MATCH;
+            finishOperation(operation, new DataResult(status, result.getValue(), ""));
+        } else if (current) {
+            operation.node = LeaderCache.NO_NODE;
+            onRefusal(peer, operation, result, nowMs);
+        }
+    }
+
+    private void onRefusal(int peer, PendingOperation operation, Result result, long nowMs) {
+        switch (result.getCode()) {
+            case RESULT_CODE_NOT_LEADER, RESULT_CODE_LEADERSHIP_LOST -> {
+                if (result.getCode() == ResultCode.RESULT_CODE_LEADERSHIP_LOST) {
+                    operation.ambiguousAttemptCount++;
+                }
+                leaders.onRefusal(operation.shard, peer, result.getLeaderNode());
+                retryOperation(operation, "has no reachable leader", 0, nowMs);
+            }
+            case RESULT_CODE_NOT_OWNER -> {
+                int ownerHint = result.hasOwnerShard() ? result.getOwnerShard() : RouteTable.NO_SHARD;
+                routes.onNotOwner(operation.position, operation.shard, ownerHint, operation.attempt);
+                retryOperation(operation, "does not own the chunk, and its owner was not found", 0, nowMs);
+            }
+            case RESULT_CODE_STALE_MAP_VERSION -> {
+                env.tracer().hitProbe(ClientProbe.STALE_MAP_VERSION_RETRIED);
+                retryOperation(operation, "has a newer map version", 0, nowMs);
+            }
+            case RESULT_CODE_UNAVAILABLE -> {
+                routes.onChunkFrozen(operation.position);
+                retryOperation(
+                        operation,
+                        "has the chunk frozen, or its leader is not ready to serve",
+                        MIN_SWEEP_INTERVAL_MS,
+                        nowMs);
+            }
+            case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
+            case RESULT_CODE_INVALID -> failOperation(operation, Status.INVALID, "refused the request as invalid");
+            default -> {
+                operation.ambiguousAttemptCount++;
+                failOperation(operation, Status.UNAVAILABLE, "can no longer tell whether an attempt was applied");
+            }
+        }
+    }
+
+    /** Sheds the operation after a few retries, unless more retries can still turn UNKNOWN into a definite result. */
+    private void onOverload(PendingOperation operation, Result result, long nowMs) {
+        String cause = result.getStorageCongested()
+                ? "refuses writes, because its leader's disk is nearly full or too slow"
+                : "has a full queue";
+        operation.overloadCount++;
+        if (operation.overloadCount > MAX_OVERLOAD_RETRIES && !operation.mayBeApplied()) {
+            failOperation(operation, Status.OVERLOADED, cause);
+        } else {
+            long delayMs = OVERLOAD_BACKOFF_MS * operation.overloadCount;
+            retryOperation(operation, cause, delayMs + env.random().nextLong(delayMs), nowMs);
+        }
+    }
+
+    private void abandonAttempt(PendingOperation operation, String cause, long nowMs) {
+        leaders.onRefusal(operation.shard, operation.node, LeaderCache.NO_NODE);
+        operation.ambiguousAttemptCount++;
+        operation.node = LeaderCache.NO_NODE;
+        retryOperation(operation, cause, 0, nowMs);
+    }
+
+    /** Never finishes the operation, so callers may be iterating over {@code pending}. */
+    private void retryOperation(PendingOperation operation, String cause, long minDelayMs, long nowMs) {
+        windows.releaseSlot(operation);
+        if (Backoff.getDelayMs(operation.attempt) > 0) {
+            routes.onOwnerUnavailable(operation.position);
+        }
+        operation.failureCause = cause;
+        operation.dueMs = nowMs + Math.max(minDelayMs, Backoff.getDelayMs(operation.attempt));
+        if (operation.dueMs == nowMs && nowMs < operation.deadlineMs) {
+            sendAttempt(operation, nowMs);
+        }
+    }
+
+    /** One timer serves every deadline, attempt timeout and backoff. */
+    private void scheduleSweep(long nowMs) {
+        if (!sweepScheduled && getPendingCount() > 0) {
+            sweepScheduled = true;
+            long intervalMs = MIN_SWEEP_INTERVAL_MS + pending.size() / SWEPT_OPERATIONS_PER_MS;
+            env.scheduler().schedule(intervalMs, () -> sweepOperations(nowMs + intervalMs));
+        }
+    }
+
+    private void sweepOperations(long scheduledMs) {
+        long nowMs = env.scheduler().getNowMs();
+        boolean wasPaused = nowMs - scheduledMs > LOCAL_PAUSE_MS;
+        List<PendingOperation> dueOperations = new ArrayList<>();
+        for (PendingOperation operation : pending.values()) {
+            if (nowMs >= Math.min(operation.dueMs, operation.deadlineMs)) {
+                dueOperations.add(operation);
+            }
+        }
+        for (PendingOperation operation : dueOperations) {
+            if (nowMs >= operation.deadlineMs) {
+                failOperation(operation, Status.UNAVAILABLE, operation.failureCause + " (timed out)");
+            } else if (!operation.isInFlight()) {
+                sendAttempt(operation, nowMs);
+            } else if (!wasPaused) {
+                checkAttemptTimeout(operation, nowMs);
+            }
+        }
+        windows.removeExpired(nowMs).forEach(operation -> finishOperation(operation, SHED_RESULT));
+        windows.fillAllWindows(nowMs);
+        sweepScheduled = false;
+        scheduleSweep(nowMs);
+    }
+
+    /**
+     * A server that sends nothing at all is abandoned quickly. One that answers other operations is probably holding
+     * this one in a queue, where a second attempt would only add load. Silence does not make a server suspected: it is
+     * more often overloaded than dead, and every operation would then alternate between its followers.
+     */
+    private void checkAttemptTimeout(PendingOperation operation, long nowMs) {
+        int doublings = Math.min(MAX_TIMEOUT_DOUBLINGS, operation.timeoutCount);
+        long timeoutMs =
+                (health.getSilenceTimeoutMs(operation.node) + operation.getByteCount() / MIN_BYTES_PER_MS) << doublings;
+        long silentAtMs = Math.max(operation.sentMs, health.getLastReplyMs(operation.node)) + timeoutMs;
+        operation.dueMs = Math.min(silentAtMs, operation.sentMs + timeoutMs + SHARD_QUEUE_ALLOWANCE_MS);
+        if (nowMs >= operation.dueMs) {
+            env.tracer().hitProbe(ClientProbe.ATTEMPT_TIMED_OUT);
+            operation.timeoutCount++;
+            abandonAttempt(operation, "has not replied", nowMs);
+        }
+    }
+
+    private void failOperation(PendingOperation operation, Status statusIfNotApplied, String cause) {
+        String reason =
+                (operation.shard == RouteTable.NO_SHARD ? "the owner" : "shard " + operation.shard) + " " + cause;
+        if (operation.mayBeApplied()) {
+            env.tracer().hitProbe(ClientProbe.WRITE_ENDED_UNKNOWN);
+            finishOperation(
+                    operation, DataResult.createFailure(Status.UNKNOWN, "the write may have been applied: " + reason));
+        } else {
+            finishOperation(operation, DataResult.createFailure(statusIfNotApplied, reason));
+        }
+    }
+
+    private void finishOperation(PendingOperation operation, DataResult result) {
+        windows.releaseSlot(operation);
+        pending.remove(operation.sequence);
+        chains.removeOperation(operation);
+        pendingBytes -= operation.getByteCount();
+        operation.callback.accept(result);
+    }
+}

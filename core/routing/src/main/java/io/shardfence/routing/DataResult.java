@@ -1,0 +1,30 @@
+package io.shardfence.routing;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * The final result of a read or write. {@code value} is set by a GET that found its row, and {@code reason} by every
+ * failure.
+ */
+public record DataResult(Status status, ByteString value, String reason) {
+    /** Every failure but {@code UNKNOWN} means that a write was not applied and never will be. */
+    public enum Status {
+        /** The row was found, written or deleted. */
+        OK,
+        /** No such row, or the condition of the SET did not hold. */
+        NO_MATCH,
+        /** The write may have been applied, or may yet be. A read never ends with this status. */
+        UNKNOWN,
+        UNAVAILABLE,
+        OVERLOADED,
+        INVALID
+    }
+
+    static DataResult createFailure(Status status, String reason) {
+        return new DataResult(status, ByteString.EMPTY, reason);
+    }
+
+    public boolean isFailure() {
+        return status != Status.OK && status != Status.NO_MATCH;
+    }
+}

@@ -1,0 +1,80 @@
+package io.shardfence.routing;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.OperationKind;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A read or write that has no final result yet. */
+final class PendingOperation {
+    final OperationKind kind;
+    final ByteString key;
+    final ByteString value;
+    final long position;
+    final long arrivalMs;
+    final long deadlineMs;
+    final Consumer<DataResult> callback;
+
+    /** Assigned when the operation leaves its queue in {@link SendWindows}. */
+    long sequence;
+    /** The window in which the first attempt holds a slot. */
+    SendWindows.@Nullable Window window;
+
+    /** The number of the latest attempt, counted from 1. */
+    int attempt;
+
+    /** The window in whose queue the operation waits. */
+    SendWindows.@Nullable Window queuedWindow;
+
+    SetChains.@Nullable Chain chain;
+    long firstMapVersion;
+    long firstSentMs;
+    /** The attempts before the current one that may have been applied. */
+    int ambiguousAttemptCount;
+
+    int shard = RouteTable.NO_SHARD;
+    /** The node whose reply is due, or NO_NODE during a backoff. */
+    int node = LeaderCache.NO_NODE;
+
+    long sentMs;
+    /** When the backoff ends, or the earliest time at which the attempt in flight can time out. */
+    long dueMs;
+
+    int timeoutCount;
+    int overloadCount;
+    /** Why the latest attempt failed. */
+    String failureCause = "has not replied";
+
+    PendingOperation(
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            long arrivalMs,
+            long timeoutMs,
+            Consumer<DataResult> callback) {
+        this.kind = kind;
+        this.key = key;
+        this.value = value;
+        this.position = Positions.hashKey(key);
+        this.arrivalMs = arrivalMs;
+        this.deadlineMs = arrivalMs + timeoutMs;
+        this.callback = callback;
+    }
+
+    int getByteCount() {
+        return key.size() + value.size();
+    }
+
+    boolean isInFlight() {
+        return node != LeaderCache.NO_NODE;
+    }
+
+    boolean isWrite() {
+        return kind != OperationKind.OPERATION_KIND_GET && kind != OperationKind.OPERATION_KIND_EXISTS;
+    }
+
+    boolean mayBeApplied() {
+        return isWrite() && (ambiguousAttemptCount > 0 || isInFlight());
+    }
+}

@@ -1,0 +1,188 @@
+package io.shardfence.routing;
+
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends read-only queries to shards, with retries. All attempts of a query share its request id. */
+final class ShardQueries {
+    private static final int MAX_PENDING_QUERIES = 1 << 15;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+    /** A page of a snapshot can hold megabytes, which take this long on a slow link. */
+    private static final long SNAPSHOT_PAGE_ALLOWANCE_MS = 3_000;
+
+    private final Environment env;
+    private final RouteTable routes;
+    private final LeaderCache leaders;
+    private final PeerHealth health;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private long nextRequestId;
+
+    ShardQueries(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health) {
+        this.env = env;
+        this.routes = routes;
+        this.leaders = leaders;
+        this.health = health;
+        this.nextRequestId = env.random().nextLong();
+    }
+
+    /** Sends {@code query} to the leader of its shard. A scan goes to the owner of its first position instead. */
+    void sendToLeader(ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+        sendToNode(LeaderCache.NO_NODE, query, timeoutMs, callback);
+    }
+
+    void sendToNode(int node, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+        if (calls.size() >= MAX_PENDING_QUERIES) {
+            String reason = "the client already has " + MAX_PENDING_QUERIES + " shard queries pending";
+            env.scheduler()
+                    .defer(() -> callback.accept(QueryResult.createFailure(ResultCode.RESULT_CODE_OVERLOADED, reason)));
+            return;
+        }
+        Call call = new Call(node, query.setRequestId(nextRequestId++), timeoutMs, callback);
+        calls.put(query.getRequestId(), call);
+        call.sendAttempt();
+    }
+
+    /** Sends {@code query} once and ignores the reply. */
+    void sendOneWay(int node, ShardQuery.Builder query) {
+        sendQuery(node, query.setRequestId(nextRequestId++));
+    }
+
+    void onReply(int peer, ShardQueryReply reply) {
+        health.recordReply(peer);
+        Call call = calls.get(reply.getRequestId());
+        if (call != null) {
+            call.onReply(peer, reply);
+        }
+    }
+
+    void onDisconnect(int peer) {
+        for (Call call : List.copyOf(calls.values())) {
+            if (call.node == peer) {
+                call.onDisconnect();
+            }
+        }
+    }
+
+    private void sendQuery(int node, ShardQuery.Builder query) {
+        Lane lane = query.hasReadSnapshot() ? Lane.BULK : Lane.DATA;
+        env.network()
+                .send(node, lane, Envelope.newBuilder().setShardQuery(query).build());
+    }
+
+    /** One query and all of its attempts. */
+    private final class Call {
+        private final int fixedNode;
+        private final ShardQuery.Builder query;
+        private final Consumer<QueryResult> callback;
+        private final Cancellable deadlineTimer;
+        private Cancellable attemptTimer = () -> {};
+        /** The node whose reply is due, or NO_NODE during a backoff. */
+        private int node;
+
+        private int attemptCount;
+        private int timeoutCount;
+
+        Call(int fixedNode, ShardQuery.Builder query, long timeoutMs, Consumer<QueryResult> callback) {
+            this.fixedNode = fixedNode;
+            this.query = query;
+            this.callback = callback;
+            this.deadlineTimer = env.scheduler()
+                    .schedule(
+                            timeoutMs,
+                            () -> failCall(
+                                    ResultCode.RESULT_CODE_UNAVAILABLE, "did not answer within " + timeoutMs + " ms"));
+        }
+
+        void sendAttempt() {
+            attemptCount++;
+            if (query.hasScanKeys()) {
+                if (Backoff.getDelayMs(attemptCount) > 0) {
+                    routes.onOwnerUnavailable(getScanPosition());
+                }
+                query.setShard(routes.getOwner(getScanPosition()));
+            }
+            node = fixedNode != LeaderCache.NO_NODE ? fixedNode : leaders.getLeader(query.getShard());
+            if (node == LeaderCache.NO_NODE) {
+                scheduleRetry();
+                return;
+            }
+            long timeoutMs =
+                    health.getSilenceTimeoutMs(node) + (query.hasReadSnapshot() ? SNAPSHOT_PAGE_ALLOWANCE_MS : 0);
+            attemptTimer = env.scheduler()
+                    .schedule(timeoutMs << Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutCount), this::onAttemptTimeout);
+            sendQuery(node, query);
+        }
+
+        void onReply(int peer, ShardQueryReply reply) {
+            switch (reply.getCode()) {
+                case RESULT_CODE_OK -> finishCall(new QueryResult(reply, peer, ""));
+                case RESULT_CODE_INVALID -> failCall(reply.getCode(), "refused the query as invalid");
+                case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
+                default -> {
+                    if (peer == node) {
+                        applyHints(reply);
+                        scheduleRetry();
+                    }
+                }
+            }
+        }
+
+        void onDisconnect() {
+            if (fixedNode != LeaderCache.NO_NODE) {
+                failCall(ResultCode.RESULT_CODE_UNAVAILABLE, "lost its connection to node " + node);
+            } else {
+                leaders.onRefusal(query.getShard(), node, LeaderCache.NO_NODE);
+                scheduleRetry();
+            }
+        }
+
+        private void applyHints(ShardQueryReply reply) {
+            ResultCode code = reply.getCode();
+            if (code == ResultCode.RESULT_CODE_NOT_LEADER || code == ResultCode.RESULT_CODE_LEADERSHIP_LOST) {
+                leaders.onRefusal(query.getShard(), node, reply.getLeaderNode());
+            } else if (code == ResultCode.RESULT_CODE_NOT_OWNER && query.hasScanKeys()) {
+                int ownerHint = reply.hasOwnerShard() ? reply.getOwnerShard() : RouteTable.NO_SHARD;
+                routes.onNotOwner(getScanPosition(), query.getShard(), ownerHint, attemptCount);
+            }
+        }
+
+        private long getScanPosition() {
+            return query.getScanKeys().getFrom().getPosition();
+        }
+
+        private void onAttemptTimeout() {
+            timeoutCount++;
+            if (fixedNode == LeaderCache.NO_NODE) {
+                leaders.onRefusal(query.getShard(), node, LeaderCache.NO_NODE);
+            }
+            sendAttempt();
+        }
+
+        private void scheduleRetry() {
+            node = LeaderCache.NO_NODE;
+            attemptTimer.cancel();
+            attemptTimer = env.scheduler().schedule(Backoff.getDelayMs(attemptCount), this::sendAttempt);
+        }
+
+        private void failCall(ResultCode code, String cause) {
+            finishCall(QueryResult.createFailure(code, "shard " + query.getShard() + " " + cause));
+        }
+
+        private void finishCall(QueryResult result) {
+            deadlineTimer.cancel();
+            attemptTimer.cancel();
+            node = LeaderCache.NO_NODE;
+            calls.remove(query.getRequestId());
+            callback.accept(result);
+        }
+    }
+}

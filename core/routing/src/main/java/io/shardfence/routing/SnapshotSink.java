@@ -1,0 +1,35 @@
+package io.shardfence.routing;
+
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.Row;
+import java.util.List;
+
+/** Receives one snapshot: {@code onOpen}, the pages, then {@code onComplete}. {@code onFailure} may end it at any point. */
+public interface SnapshotSink {
+    /** What the shard owned at the cut, and the acknowledged stops, at least one, that were in effect before and after it. */
+    record Header(
+            String clusterId,
+            int shard,
+            int shardCount,
+            int chunkCount,
+            List<String> stopIds,
+            long mapVersion,
+            long timeUs,
+            List<ChunkRange> chunks) {
+        /** Returns the oldest of the stops. */
+        public String stopId() {
+            return stopIds.get(0);
+        }
+    }
+
+    void onOpen(Header header);
+
+    /** Receives a page in row order. Nothing more arrives until {@code resume} is run, on the client's thread. */
+    void onRows(List<Row> rows, Runnable resume);
+
+    void onComplete();
+
+    /** The status is {@code rejected} without an acknowledged stop, {@code invalid} or {@code retryable}. */
+    void onFailure(Outcome outcome);
+}

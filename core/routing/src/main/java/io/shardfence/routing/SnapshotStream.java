@@ -1,0 +1,157 @@
+package io.shardfence.routing;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CloseSnapshot;
+import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.OpenSnapshot;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ReadSnapshot;
+import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.protocol.wire.StatusQuery;
+import io.shardfence.protocol.wire.StatusReply;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one shard's snapshot. A released stop never returns, so a stop that two linearizable reads show as
+ * acknowledged, one before the cut and one after it, was in effect at the cut.
+ */
+final class SnapshotStream {
+    private final Environment env;
+    private final AdminRequests admin;
+    private final ShardQueries queries;
+    private final int shard;
+    private final long timeoutMs;
+    private final SnapshotSink sink;
+    private @Nullable QueryResult cut;
+    private @Nullable PagePipeline pages;
+    private boolean closed;
+
+    SnapshotStream(
+            Environment env, AdminRequests admin, ShardQueries queries, int shard, long timeoutMs, SnapshotSink sink) {
+        this.env = env;
+        this.admin = admin;
+        this.queries = queries;
+        this.shard = shard;
+        this.timeoutMs = timeoutMs;
+        this.sink = sink;
+    }
+
+    void start() {
+        readStatus(status -> {
+            List<String> stopIds = getAcknowledgedStopIds(status);
+            if (shard < 0 || shard >= status.getShardCount()) {
+                failStream(
+                        OutcomeStatus.OUTCOME_STATUS_INVALID,
+                        "shard " + shard + " does not exist; the shards are 0 to " + (status.getShardCount() - 1));
+            } else if (stopIds.isEmpty()) {
+                failStream(
+                        OutcomeStatus.OUTCOME_STATUS_REJECTED,
+                        "no acknowledged stop is in effect; run `shardfence stop` first");
+            } else {
+                openSnapshot(stopIds);
+            }
+        });
+    }
+
+    private void openSnapshot(List<String> stopIdsBefore) {
+        ShardQuery.Builder query = createQuery().setOpenSnapshot(OpenSnapshot.getDefaultInstance());
+        queries.sendToLeader(query, timeoutMs, requireOk(opened -> {
+            cut = opened;
+            readStatus(status -> confirmStop(opened, stopIdsBefore, status));
+        }));
+    }
+
+    private void confirmStop(QueryResult opened, List<String> stopIdsBefore, StatusReply status) {
+        List<String> stopIds = getAcknowledgedStopIds(status).stream()
+                .filter(stopIdsBefore::contains)
+                .toList();
+        if (stopIds.isEmpty()) {
+            env.tracer().hitProbe(ClientProbe.STOP_RELEASED_DURING_SNAPSHOT_CUT);
+            failStream(
+                    OutcomeStatus.OUTCOME_STATUS_REJECTED,
+                    "stop " + stopIdsBefore.get(0) + " was released while shard " + shard + " opened its snapshot");
+            return;
+        }
+        sink.onOpen(new SnapshotSink.Header(
+                status.getClusterId(),
+                shard,
+                status.getShardCount(),
+                status.getChunkCount(),
+                stopIds,
+                status.getMapVersion(),
+                status.getTimeUs(),
+                opened.reply().getChunksList()));
+        pages = new PagePipeline(
+                env.scheduler(), (pageIndex, onPage) -> readPage(opened, pageIndex, onPage), sink, this::closeSnapshot);
+        pages.requestPages();
+    }
+
+    private void readPage(QueryResult opened, long pageIndex, Consumer<ShardQueryReply> onPage) {
+        ShardQuery.Builder query = createQuery()
+                .setReadSnapshot(ReadSnapshot.newBuilder()
+                        .setSnapshotId(opened.reply().getSnapshotId())
+                        .setPageIndex(pageIndex));
+        queries.sendToNode(opened.node(), query, timeoutMs, requireOk(result -> onPage.accept(result.reply())));
+    }
+
+    private void readStatus(Consumer<StatusReply> callback) {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setStatus(StatusQuery.getDefaultInstance())
+                .build();
+        admin.sendRequest(request, timeoutMs, reply -> {
+            if (reply.hasStatus()) {
+                callback.accept(reply.getStatus());
+            } else {
+                failStream(reply.getError().getStatus(), reply.getError().getReason());
+            }
+        });
+    }
+
+    private static List<String> getAcknowledgedStopIds(StatusReply status) {
+        return status.getHoldsList().stream()
+                .filter(Hold::getAcknowledged)
+                .map(Hold::getStopId)
+                .toList();
+    }
+
+    private Consumer<QueryResult> requireOk(Consumer<QueryResult> callback) {
+        return result -> {
+            if (result.isOk()) {
+                callback.accept(result);
+            } else {
+                failStream(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, result.reason());
+            }
+        };
+    }
+
+    private ShardQuery.Builder createQuery() {
+        return ShardQuery.newBuilder().setShard(shard);
+    }
+
+    /** The shard also closes an idle snapshot by itself, so this message may be lost. */
+    private void closeSnapshot() {
+        closed = true;
+        if (pages != null) {
+            pages.close();
+        }
+        if (cut != null) {
+            CloseSnapshot.Builder close =
+                    CloseSnapshot.newBuilder().setSnapshotId(cut.reply().getSnapshotId());
+            queries.sendOneWay(cut.node(), createQuery().setCloseSnapshot(close));
+        }
+    }
+
+    private void failStream(OutcomeStatus status, String reason) {
+        // Requests that were sent ahead may fail after the last page, or after the first failure.
+        if (closed) {
+            return;
+        }
+        closeSnapshot();
+        sink.onFailure(Outcomes.createOutcome(status, reason));
+    }
+}

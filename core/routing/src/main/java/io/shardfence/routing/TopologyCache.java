@@ -1,0 +1,76 @@
+package io.shardfence.routing;
+
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.TopologyQuery;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.List;
+
+/** The newest topology that the client has seen. */
+final class TopologyCache {
+    private static final long REFRESH_INTERVAL_MS = 1_000;
+    private static final long REFRESH_TIMEOUT_MS = 5_000;
+
+    private final Environment env;
+    private final AdminRequests admin;
+    private final IntLinkedOpenHashSet nodeIds = new IntLinkedOpenHashSet();
+    private Topology topology;
+    private boolean refreshing;
+    private long nextRefreshMs = Long.MIN_VALUE;
+
+    TopologyCache(Environment env, AdminRequests admin, Topology seed) {
+        this.env = env;
+        this.admin = admin;
+        this.topology = seed;
+        installTopology(seed);
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+
+    void setTopology(Topology candidate) {
+        if (candidate.getVersion() > topology.getVersion()) {
+            installTopology(candidate);
+        }
+    }
+
+    boolean hasShard(int shard) {
+        return shard >= 0 && shard < topology.getShardsCount();
+    }
+
+    boolean hasNode(int node) {
+        return nodeIds.contains(node);
+    }
+
+    /** Fetches the topology in the background, unless that was done recently. */
+    void requestRefresh() {
+        if (refreshing || env.scheduler().getNowMs() < nextRefreshMs) {
+            return;
+        }
+        refreshing = true;
+        AdminRequest request = AdminRequest.newBuilder()
+                .setTopology(TopologyQuery.getDefaultInstance())
+                .build();
+        admin.sendRequest(request, REFRESH_TIMEOUT_MS, reply -> {
+            refreshing = false;
+            nextRefreshMs = env.scheduler().getNowMs() + REFRESH_INTERVAL_MS;
+            setTopology(reply.getTopology());
+        });
+    }
+
+    private void installTopology(Topology next) {
+        topology = next;
+        List<NodeInfo> nodes = next.getNodesList();
+        nodeIds.clear();
+        nodes.forEach(node -> nodeIds.add(node.getId()));
+        admin.setCoordinators(Topologies.listCoordinators(next));
+        // In a node, the network belongs to the node's own logic, whose topology may be newer.
+        if (env.nodeId() == 0) {
+            env.network().setNodes(nodes);
+        }
+    }
+}

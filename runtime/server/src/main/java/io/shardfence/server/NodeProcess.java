@@ -1,0 +1,200 @@
+package io.shardfence.server;
+
+import io.netty.channel.Channel;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ConfigException;
+import io.shardfence.config.NodeEntry;
+import io.shardfence.coordinator.CoordinatorNode;
+import io.shardfence.coordinator.state.CoordinatorRules;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.ClusterClient;
+import io.shardfence.server.http.HttpServer;
+import io.shardfence.server.node.Listener;
+import io.shardfence.server.node.ListenerSecurity;
+import io.shardfence.server.node.NodeContext;
+import io.shardfence.server.resp.RespServer;
+import io.shardfence.server.warmup.CoordinatorWarmUp;
+import io.shardfence.shard.ServerNode;
+import io.shardfence.shard.state.ShardRules;
+import io.shardfence.storage.StorageException;
+import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.storage.rocks.BackgroundWork;
+import io.shardfence.transport.EventLoopRuntime;
+import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as the whole process. It always ends by halting, so every start takes the crash recovery path. */
+public final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final int FAILURE_EXIT_CODE = 1;
+
+    private final ClusterFile file;
+    private final NodeEntry node;
+    private final boolean bootstrap;
+    private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
+
+    private NodeProcess(ClusterFile file, NodeEntry node, boolean bootstrap) {
+        this.file = file;
+        this.node = node;
+        this.bootstrap = bootstrap;
+    }
+
+    /**
+     * Starts the node and never returns. SIGTERM ends the process with exit code 0, and a failure with 1.
+     *
+     * @param bootstrap whether a coordinator without a replica founds the coordinator group
+     * @throws ConfigException if the cluster file or the credentials do not allow the node to start
+     */
+    public static void run(ClusterFile file, String nodeName, boolean bootstrap) {
+        NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap);
+        process.checkBootstrap();
+        ListenerSecurity security = ListenerSecurity.load(file, process.node);
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> process.haltOnFailure(failure));
+        try {
+            DataDirectory directory = DataDirectory.open(file, process.node);
+            try {
+                process.start(directory, security).join();
+            } finally {
+                // A collected directory would release its lock.
+                Reference.reachabilityFence(directory);
+            }
+        } catch (ConfigException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            process.haltOnFailure(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
+        }
+    }
+
+    private void checkBootstrap() {
+        if (!bootstrap || node.role() != NodeEntry.Role.COORDINATOR) {
+            return;
+        }
+        for (int shard = 0; shard < file.shards().size(); shard++) {
+            if (file.shards().get(shard).replicas().isEmpty()) {
+                throw new ConfigException(
+                        "cannot bootstrap: shard " + shard + " in " + file.path() + " has no replicas");
+            }
+        }
+    }
+
+    /** Returns a future that never completes. The stores recover while the network classes load. */
+    private CompletableFuture<Void> start(DataDirectory directory, @Nullable ListenerSecurity security) {
+        Executor logicExecutor = task -> runtimeFuture.join().execute(task);
+        Executor newThread = task -> new Thread(task, "shardfence-recovery").start();
+        var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
+        var stateStore = CompletableFuture.supplyAsync(() -> directory.openStateStore(logicExecutor), newThread);
+        EventLoopRuntime runtime = EventLoopRuntime.createNode(file, node, this::haltOnFailure);
+        runtimeFuture.complete(runtime);
+
+        NodeContext context =
+                runtime.callOnEventLoop(() -> startLogic(runtime, logStore.join(), stateStore.join(), security));
+        runtime.listenForPeers(node.listenHost(), node.peerPort());
+        List<Listener> listeners = new ArrayList<>();
+        if (node.role() == NodeEntry.Role.SERVER) {
+            listeners.add(startRespServer(context));
+        }
+        // Last, because an answer on the HTTP port tells scripts that all ports are open.
+        listeners.add(HttpServer.start(context));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(context, listeners), "shardfence-shutdown"));
+        LOG.info(
+                "{} of cluster {} is listening on {}, ports {}{}",
+                node.name(),
+                file.clusterId(),
+                node.listenHost(),
+                node.getPorts(),
+                security == null ? "" : ", with TLS");
+        if (node.role() == NodeEntry.Role.COORDINATOR) {
+            CoordinatorWarmUp.startThread();
+        }
+        return new CompletableFuture<>();
+    }
+
+    private NodeContext startLogic(
+            EventLoopRuntime runtime, LogStore logStore, StateStore stateStore, @Nullable ListenerSecurity security) {
+        Environment env = runtime.getEnvironment();
+        ClusterSpec spec = file.toSpec();
+        ClusterClient client = new ClusterClient(env, spec.getTopology());
+        runtime.addEndpoint(client);
+        if (node.role() == NodeEntry.Role.SERVER) {
+            ServerNode server = new ServerNode(
+                    env, logStore, stateStore, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
+            server.setTopologyListener(client::setTopology);
+            runtime.addEndpoint(server);
+            server.start();
+            return new NodeContext(
+                    file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, security);
+        }
+        CoordinatorNode coordinator = new CoordinatorNode(
+                env, logStore, stateStore, spec, bootstrap, CoordinatorRules.DEFAULT, RaftOptions.DEFAULT);
+        coordinator.setTopologyListener(client::setTopology);
+        runtime.addEndpoint(coordinator);
+        coordinator.start();
+        return new NodeContext(
+                file,
+                node,
+                runtime,
+                client,
+                coordinator.getRaftHost(),
+                null,
+                coordinator,
+                coordinator::getTopology,
+                security);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the listening socket to close.
+    private static Listener startRespServer(NodeContext context) {
+        ListenerSecurity security = context.security();
+        RespServer server = context.runtime()
+                .callOnEventLoop(
+                        () -> new RespServer(context.client(), security == null ? null : security.respPassword()));
+        Channel serverChannel = context.bind(context.node().respPort(), server::acceptConnection);
+        return onDrained -> {
+            serverChannel.close();
+            server.drainConnections(onDrained);
+        };
+    }
+
+    private void shutDown(NodeContext context, List<Listener> listeners) {
+        LOG.info("{} is handing over and shutting down", node.name());
+        boolean drained = new GracefulShutdown(context, listeners).awaitCompletion();
+        LOG.info("{} stopped{}", node.name(), drained ? "" : " before all requests and handovers had finished");
+        haltProcess(0);
+    }
+
+    /** Halts without shutdown hooks: state that violates an invariant must not be handed over or saved. */
+    private synchronized void haltOnFailure(Throwable failure) {
+        try {
+            if (failure instanceof StorageException || failure instanceof UncheckedIOException) {
+                LOG.error("{} stops: {}", node.name(), failure.getMessage());
+            } else {
+                LOG.error("{} stops after an internal error; please report it with this log", node.name(), failure);
+            }
+        } finally {
+            haltProcess(FAILURE_EXIT_CODE);
+        }
+    }
+
+    /** The first caller keeps the lock, so it decides the exit code, and the event loop blocks while RocksDB finishes. */
+    private synchronized void haltProcess(int exitCode) {
+        try {
+            if (runtimeFuture.isDone()) {
+                runtimeFuture.join().execute(() -> haltProcess(exitCode));
+            }
+            BackgroundWork.cancelAndWait();
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
+}

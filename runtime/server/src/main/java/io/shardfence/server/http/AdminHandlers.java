@@ -1,0 +1,86 @@
+package io.shardfence.server.http;
+
+import com.google.protobuf.Message;
+import io.shardfence.httpapi.AdminRoute;
+import io.shardfence.httpapi.AdminRoutes;
+import io.shardfence.httpapi.HttpApi;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.ErrorReply;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.WaitingGroup;
+import io.shardfence.routing.ClusterClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** Serves the {@link AdminRoutes} by sending each request to the coordinators. */
+record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, Executor encoder) {
+    private static final int MAX_INLINE_REPLY_BYTES = 4 << 10;
+
+    List<Route> createRoutes() {
+        return AdminRoutes.ALL.stream()
+                .map(AdminRoutes::findVariants)
+                .distinct()
+                .map(this::createRoute)
+                .toList();
+    }
+
+    private Route createRoute(List<AdminRoute> variants) {
+        AdminRoute first = variants.get(0);
+        Route.Access access = first.changesState() ? Route.Access.OPERATOR : Route.Access.READ_ONLY;
+        return new Route(first.method(), first.path(), access, request -> handleRequest(variants, request));
+    }
+
+    private CompletableFuture<Response> handleRequest(List<AdminRoute> variants, Request httpRequest) {
+        AdminRequest request =
+                stampCommand(AdminRoutes.decodeRequest(variants, httpRequest.parseFields()), httpRequest.clientHost());
+        CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+        client.sendAdminRequest(
+                request, RequestTimeouts.getTimeoutMs(request.getTimeoutMs(), request.hasCommand()), reply::complete);
+        return reply.thenCompose(result -> encodeReply(request, result));
+    }
+
+    private static AdminRequest stampCommand(AdminRequest request, String clientHost) {
+        if (!request.hasCommand()) {
+            return request;
+        }
+        Command.Builder command = request.getCommand().toBuilder();
+        command.setCaller((command.getCaller().isEmpty() ? "http" : command.getCaller()) + "@" + clientHost);
+        if (command.getInvocation() == 0) {
+            command.setInvocation(ThreadLocalRandom.current().nextLong());
+        }
+        return request.toBuilder().setCommand(command).build();
+    }
+
+    private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply) {
+        int status = getHttpStatus(request, reply);
+        Message body = addWaitingGroups(AdminRoutes.encodeReply(reply));
+        String leaderId = String.valueOf(reply.getLeaderNode());
+        return CompletableFuture.supplyAsync(
+                () -> Response.createJson(status, body).withHeader(HttpApi.LEADER_HEADER, leaderId),
+                body.getSerializedSize() > MAX_INLINE_REPLY_BYTES ? encoder : Runnable::run);
+    }
+
+    /** A coordinator group that waits for recovery cannot answer, so the node adds what it knows by itself. */
+    private Message addWaitingGroups(Message body) {
+        if (body instanceof ErrorReply error
+                && error.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+            return error.toBuilder().addAllWaitingGroups(waitingGroups.get()).build();
+        }
+        return body;
+    }
+
+    private static int getHttpStatus(AdminRequest request, AdminReply reply) {
+        if (!reply.hasError() && !request.hasCommand()) {
+            return 200;
+        }
+        return Outcomes.isReleasedStop(reply.getCommand())
+                ? 409
+                : HttpApi.getHttpStatus(Outcomes.getOutcome(reply).getStatus());
+    }
+}

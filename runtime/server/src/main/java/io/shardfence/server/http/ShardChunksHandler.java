@@ -1,0 +1,85 @@
+package io.shardfence.server.http;
+
+import io.shardfence.httpapi.HttpApi;
+import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PositionRange;
+import io.shardfence.protocol.wire.ShardChunksQuery;
+import io.shardfence.protocol.wire.ShardChunksReply;
+import io.shardfence.protocol.wire.StatusQuery;
+import io.shardfence.routing.ClusterClient;
+import io.shardfence.routing.QueryResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Serves the chunks that a shard itself says it owns. No coordinator takes part in the read. */
+record ShardChunksHandler(ClusterClient client, Executor encoder) {
+    private static final int MAX_UNMERGED_CHUNKS = 2_000_000;
+
+    Route createRoute() {
+        return new Route("GET", HttpApi.SHARD_CHUNKS_PATH, Route.Access.READ_ONLY, this::handleRequest);
+    }
+
+    private CompletableFuture<Response> handleRequest(Request request) {
+        ShardChunksQuery query = ProtoBinder.STRICT
+                .bindFields(request.parseFields(), ShardChunksQuery.newBuilder())
+                .build();
+        int timeoutMs = RequestTimeouts.getTimeoutMs(query.getTimeoutMs(), false);
+        if (query.getShard() < client.getTopology().getShardsCount()) {
+            return readChunks(query, timeoutMs);
+        }
+        // This node's topology may predate the shard, so only the coordinator leader can say that it does not exist.
+        CompletableFuture<AdminReply> status = new CompletableFuture<>();
+        client.sendAdminRequest(
+                AdminRequest.newBuilder()
+                        .setStatus(StatusQuery.getDefaultInstance())
+                        .build(),
+                timeoutMs / 2 + 1,
+                status::complete);
+        return status.thenCompose(reply -> {
+            int shardCount = reply.getStatus().getShardCount();
+            return reply.hasStatus() && query.getShard() >= shardCount
+                    ? CompletableFuture.completedFuture(Response.createError(
+                            OutcomeStatus.OUTCOME_STATUS_NOT_FOUND,
+                            "there is no shard " + query.getShard() + "; the shard count is " + shardCount))
+                    : readChunks(query, timeoutMs / 2 + 1);
+        });
+    }
+
+    private CompletableFuture<Response> readChunks(ShardChunksQuery query, int timeoutMs) {
+        CompletableFuture<QueryResult> result = new CompletableFuture<>();
+        client.listChunks(query.getShard(), timeoutMs, result::complete);
+        ChunkSpace space = new ChunkSpace(client.getTopology().getChunkCount());
+        return result.thenApplyAsync(chunks -> encodeResult(query, space, chunks), encoder);
+    }
+
+    private static Response encodeResult(ShardChunksQuery query, ChunkSpace space, QueryResult result) {
+        if (!result.isOk()) {
+            return Response.createError(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, result.reason());
+        }
+        List<ChunkRange> ranges = result.reply().getChunksList();
+        int chunkCount = ranges.stream()
+                .mapToInt(range -> range.getEnd() - range.getStart())
+                .sum();
+        if (!query.getMerge() && chunkCount > MAX_UNMERGED_CHUNKS) {
+            return Response.createError(
+                    OutcomeStatus.OUTCOME_STATUS_REJECTED,
+                    "the shard owns " + chunkCount + " chunks, more than " + MAX_UNMERGED_CHUNKS + "; add ?merge=true");
+        }
+        ShardChunksReply.Builder reply = ShardChunksReply.newBuilder().setShard(query.getShard());
+        for (ChunkRange range : ranges) {
+            int step = query.getMerge() ? range.getEnd() - range.getStart() : 1;
+            for (int chunk = range.getStart(); chunk < range.getEnd(); chunk += step) {
+                reply.addChunks(PositionRange.newBuilder()
+                        .setStart(space.getFirstPosition(chunk))
+                        .setEnd(space.getLastPosition(chunk + step - 1)));
+            }
+        }
+        return Response.createJson(200, reply.build());
+    }
+}

@@ -1,0 +1,44 @@
+package io.shardfence.server.node;
+
+import io.netty.channel.Channel;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.NodeEntry;
+import io.shardfence.coordinator.CoordinatorNode;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.routing.ClusterClient;
+import io.shardfence.shard.ServerNode;
+import io.shardfence.transport.EventLoopRuntime;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a running node that its listeners use. The client, the Raft host, the node logic and the topology are
+ * confined to the event loop.
+ *
+ * @param serverNode null on a coordinator
+ * @param coordinatorNode null on a server
+ * @param security null in a loopback cluster without credentials
+ */
+public record NodeContext(
+        ClusterFile clusterFile,
+        NodeEntry node,
+        EventLoopRuntime runtime,
+        ClusterClient client,
+        RaftHost raftHost,
+        @Nullable ServerNode serverNode,
+        @Nullable CoordinatorNode coordinatorNode,
+        Supplier<Topology> topology,
+        @Nullable ListenerSecurity security) {
+
+    /** Listens on {@code port} of the node's address, with TLS if the cluster has credentials. It blocks. */
+    public Channel bind(int port, Consumer<Channel> initializer) {
+        return runtime.bind(node.listenHost(), port, channel -> {
+            if (security != null) {
+                channel.pipeline().addLast(security.sslContext().newHandler(channel.alloc()));
+            }
+            initializer.accept(channel);
+        });
+    }
+}

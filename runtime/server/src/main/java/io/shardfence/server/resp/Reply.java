@@ -1,0 +1,123 @@
+package io.shardfence.server.resp;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.shardfence.routing.DataResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** A reply. The two protocol versions differ only in how they encode a null and a map. */
+sealed interface Reply {
+    Reply OK = createStatus("OK");
+    Reply NULL = new Null();
+
+    /** An upper bound on a type byte, a length and two line ends. */
+    int FRAMING_BYTES = 16;
+
+    void writeTo(ByteBuf output, Protocol protocol);
+
+    /** Returns an upper bound on the encoded size. */
+    int getByteCount();
+
+    static Reply createStatus(String text) {
+        return new Line('+', text);
+    }
+
+    /** {@code text} may quote a client's bytes, so all that is not printable ASCII, line ends above all, is replaced. */
+    static Reply createError(String text) {
+        // No regular expression, because under overload most replies are errors.
+        byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+        for (int index = 0; index < bytes.length; index++) {
+            if (bytes[index] < ' ' || bytes[index] > '~') {
+                bytes[index] = '?';
+            }
+        }
+        return new Line('-', new String(bytes, StandardCharsets.ISO_8859_1));
+    }
+
+    static Reply createError(DataResult failure) {
+        String prefix = failure.status() == DataResult.Status.INVALID
+                ? "ERR"
+                : failure.status().name();
+        return createError(prefix + " " + failure.reason());
+    }
+
+    static Reply createInteger(long value) {
+        return new Line(':', Long.toString(value));
+    }
+
+    static Reply createBulk(String text) {
+        return new Bulk(ByteString.copyFromUtf8(text));
+    }
+
+    static Reply createArray(List<Reply> elements) {
+        return new Aggregate(elements, false);
+    }
+
+    static Reply createMap(List<Reply> keysAndValues) {
+        return new Aggregate(keysAndValues, true);
+    }
+
+    private static void writeLine(ByteBuf output, char type, String text) {
+        output.writeByte(type);
+        ByteBufUtil.writeAscii(output, text);
+        output.writeByte('\r').writeByte('\n');
+    }
+
+    record Line(char type, String text) implements Reply {
+        @Override
+        public void writeTo(ByteBuf output, Protocol protocol) {
+            writeLine(output, type, text);
+        }
+
+        @Override
+        public int getByteCount() {
+            return FRAMING_BYTES + text.length();
+        }
+    }
+
+    record Null() implements Reply {
+        @Override
+        public void writeTo(ByteBuf output, Protocol protocol) {
+            ByteBufUtil.writeAscii(output, protocol == Protocol.RESP3 ? "_\r\n" : "$-1\r\n");
+        }
+
+        @Override
+        public int getByteCount() {
+            return FRAMING_BYTES;
+        }
+    }
+
+    record Bulk(ByteString bytes) implements Reply {
+        @Override
+        public void writeTo(ByteBuf output, Protocol protocol) {
+            writeLine(output, '$', Integer.toString(bytes.size()));
+            output.writeBytes(bytes.asReadOnlyByteBuffer()).writeByte('\r').writeByte('\n');
+        }
+
+        @Override
+        public int getByteCount() {
+            return FRAMING_BYTES + bytes.size();
+        }
+    }
+
+    /** If {@code isMap}, the elements are alternately keys and values. */
+    record Aggregate(List<Reply> elements, boolean isMap) implements Reply {
+        @Override
+        public void writeTo(ByteBuf output, Protocol protocol) {
+            if (isMap && protocol == Protocol.RESP3) {
+                writeLine(output, '%', Integer.toString(elements.size() / 2));
+            } else {
+                writeLine(output, '*', Integer.toString(elements.size()));
+            }
+            elements.forEach(element -> element.writeTo(output, protocol));
+        }
+
+        @Override
+        public int getByteCount() {
+            return FRAMING_BYTES
+                    + elements.stream().mapToInt(Reply::getByteCount).sum();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.shardfence.server.resp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.shardfence.routing.ClusterClient;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A server's router: speaks RESP as one standalone Redis server, on the node's event loop. */
+public final class RespServer {
+    static final int MAX_CONNECTION_COUNT = 10_000;
+
+    private final Keyspace keyspace;
+    private final @Nullable String password;
+    private final ReplyQueue.Usage usage = new ReplyQueue.Usage();
+    private final Set<RespConnection> connections = new LinkedHashSet<>();
+    private long nextConnectionId = 1;
+    private @Nullable Runnable onDrained;
+
+    RespServer(Keyspace keyspace, @Nullable String password) {
+        this.keyspace = keyspace;
+        this.password = password;
+    }
+
+    /** {@code password} is null if clients need no AUTH. */
+    public RespServer(ClusterClient client, @Nullable String password) {
+        this(Keyspace.create(client), password);
+    }
+
+    /** Serves {@code channel}, which must run on the client's event loop. */
+    public void acceptConnection(Channel channel) {
+        if (connections.size() >= MAX_CONNECTION_COUNT) {
+            ByteBuf output = channel.alloc().buffer();
+            Reply.createError("ERR max number of clients reached: " + MAX_CONNECTION_COUNT)
+                    .writeTo(output, Protocol.RESP2);
+            var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        RespConnection connection =
+                new RespConnection(channel, keyspace, new Handshake(password, nextConnectionId++), usage);
+        connections.add(connection);
+        channel.pipeline().addLast(connection);
+        var unused = channel.closeFuture().addListener(closed -> {
+            connections.remove(connection);
+            reportIfDrained();
+        });
+    }
+
+    /** Answers the commands that have started, closes every connection, and then runs {@code callback}. */
+    public void drainConnections(Runnable callback) {
+        onDrained = callback;
+        List.copyOf(connections).forEach(RespConnection::closeGracefully);
+        reportIfDrained();
+    }
+
+    private void reportIfDrained() {
+        Runnable callback = onDrained;
+        if (callback != null && connections.isEmpty()) {
+            onDrained = null;
+            callback.run();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.shardfence.server.resp;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.routing.DataResult;
+import io.shardfence.routing.DataResult.Status;
+import io.shardfence.routing.QueryResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Rows in memory. Pending operations take effect in a seeded random order, as they may on different shards. */
+final class FakeKeyspace implements Keyspace {
+    private static final Comparator<RowCursor> ROW_ORDER = Comparator.comparing(
+                    RowCursor::getPosition, Long::compareUnsigned)
+            .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
+
+    final TreeMap<RowCursor, ByteString> rows = new TreeMap<>(ROW_ORDER);
+    final Map<String, Status> failingKeys = new HashMap<>();
+    private final List<Runnable> pending = new ArrayList<>();
+    private final Map<ByteString, Long> latestSets = new HashMap<>();
+    private final Random random;
+    private long lastSequence;
+
+    FakeKeyspace(long seed) {
+        random = new Random(seed);
+    }
+
+    @Override
+    public void execute(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
+        long sequence = ++lastSequence;
+        pending.add(() -> callback.accept(applyOperation(kind, key, value, sequence)));
+    }
+
+    @Override
+    public void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback) {
+        pending.add(() -> {
+            ShardQueryReply.Builder page = ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
+            for (RowCursor row : rows.tailMap(from).keySet()) {
+                if (page.getRowsCount() == maxKeyCount) {
+                    page.setNext(row);
+                    break;
+                }
+                page.addRowsBuilder().setKey(row.getKey());
+            }
+            callback.accept(new QueryResult(page.build(), 1, ""));
+        });
+    }
+
+    int getPendingCount() {
+        return pending.size();
+    }
+
+    void completeOneOperation() {
+        pending.remove(random.nextInt(pending.size())).run();
+    }
+
+    private DataResult applyOperation(OperationKind kind, ByteString key, ByteString value, long sequence) {
+        Status failure = failingKeys.get(key.toStringUtf8());
+        if (failure != null) {
+            return new DataResult(failure, ByteString.EMPTY, "injected");
+        }
+        if (kind == OperationKind.OPERATION_KIND_SET && latestSets.merge(key, sequence, Math::max) > sequence) {
+            return new DataResult(Status.OK, ByteString.EMPTY, "");
+        }
+        RowCursor row = RowCursor.newBuilder()
+                .setPosition(Positions.hashKey(key))
+                .setKey(key)
+                .build();
+        ByteString previous = rows.get(row);
+        boolean matches = kind == OperationKind.OPERATION_KIND_SET
+                || (kind == OperationKind.OPERATION_KIND_SET_IF_ABSENT) == (previous == null);
+        if (!matches) {
+            return new DataResult(Status.NO_MATCH, ByteString.EMPTY, "");
+        }
+        switch (kind) {
+            case OPERATION_KIND_DELETE -> rows.remove(row);
+            case OPERATION_KIND_GET, OPERATION_KIND_EXISTS -> {}
+            default -> rows.put(row, value);
+        }
+        return new DataResult(Status.OK, kind == OperationKind.OPERATION_KIND_GET ? previous : ByteString.EMPTY, "");
+    }
+}

@@ -1,0 +1,206 @@
+package io.shardfence.simulator;
+
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.DailyWindows;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.routing.DataResult;
+import io.shardfence.simulator.cluster.Draws;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.cluster.Timeline;
+import io.shardfence.simulator.cluster.Violation;
+import io.shardfence.simulator.fault.NetworkFaults;
+import io.shardfence.simulator.fault.NodeFaults;
+import io.shardfence.simulator.workload.DataWorkload;
+import io.shardfence.simulator.workload.OperatorClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Checks that work finishes once every group has a recovered quorum. One coordinator and one server may stay faulty to
+ * the end, and the coordinator leader may change every 3 s.
+ */
+final class LivenessPhase {
+    private static final long LEADER_CHANGE_INTERVAL_MS = 3_000;
+    private static final long PERMANENT_STALL_MS = 100 * Simulation.PROGRESS_TIMEOUT_MS;
+    private static final long STATUS_INTERVAL_MS = 100;
+    private static final int MAX_CONCURRENT_MOVES = 16;
+    private static final int MIN_GROUP_SIZE = 3;
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final NetworkFaults networkFaults;
+    private final RandomGenerator random;
+    private final List<Integer> faultyNodes = new ArrayList<>();
+
+    private enum PermanentFault {
+        CRASH,
+        POWER_LOSS,
+        PAUSE,
+        INPUT_LOSS,
+        OUTPUT_LOSS,
+        DISK_HANG
+    }
+
+    LivenessPhase(Simulation simulation, NetworkFaults networkFaults) {
+        this.simulation = simulation;
+        this.networkFaults = networkFaults;
+        cluster = simulation.getCluster();
+        random = simulation.getScheduler().createRandom();
+    }
+
+    /** Begins when all faults have ended, and leaves the cluster stopped. {@code jobs} may include ids that never began. */
+    void run(List<String> jobs, DataWorkload data) {
+        cluster.getTimeline().addLine(() -> "LIVENESS PHASE");
+        // A command that is still in flight may add a node or a shard, which must recover like the others.
+        simulation.startCluster();
+        resolveCommands(Command::hasChangeNode);
+        resolveCommands(Command::hasAddShards);
+        simulation.startCluster();
+        beginMinorityFaults();
+        simulation
+                .getRecorder()
+                .getHistory()
+                .expectLiveness(simulation.getRecorder().readClockNs());
+        resolveCommands(command -> true);
+        removeLimits();
+        checkStopAndAbort();
+        waitUntilIdle();
+        jobs.forEach(simulation::readJob);
+        simulation.requireOutcome(Commands.createStop(createId(), "final", true), OutcomeStatus.OUTCOME_STATUS_OK);
+        takeSnapshots();
+        data.stop();
+        checkWrites();
+        simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
+    }
+
+    private void resolveCommands(Predicate<Command> filter) {
+        for (Command command : simulation.getRecorder().getUnresolvedCommands()) {
+            if (filter.test(command)) {
+                requireDefiniteOutcome(command);
+            }
+        }
+    }
+
+    private void beginMinorityFaults() {
+        if (cluster.getShape().coordinatorCount() >= MIN_GROUP_SIZE && random.nextBoolean()) {
+            beginPermanentFault(true);
+        }
+        if (cluster.getShape().replicaCount() >= MIN_GROUP_SIZE && random.nextBoolean()) {
+            beginPermanentFault(false);
+        }
+        if (random.nextBoolean()) {
+            cluster.getScheduler()
+                    .repeat(
+                            LEADER_CHANGE_INTERVAL_MS,
+                            () -> simulation.getOperator().requestStepDown(LEADER_CHANGE_INTERVAL_MS));
+        }
+    }
+
+    private void beginPermanentFault(boolean isCoordinator) {
+        SimulatedNode node = Draws.pickOne(
+                random,
+                cluster.getMembers().stream()
+                        .filter(member -> member.isCoordinator() == isCoordinator)
+                        .toList());
+        PermanentFault fault = Draws.pickOne(random, List.of(PermanentFault.values()));
+        cluster.getTimeline().addLine(() -> "FAULT to the end: " + fault + " of " + node);
+        faultyNodes.add(node.getId());
+        switch (fault) {
+            case CRASH -> node.retire();
+            case POWER_LOSS -> {
+                node.getProcess().powerOff();
+                node.retire();
+            }
+            case PAUSE -> NodeFaults.pauseNode(node);
+            case INPUT_LOSS -> networkFaults.isolateNode(node, true, false);
+            case OUTPUT_LOSS -> networkFaults.isolateNode(node, false, true);
+            case DISK_HANG -> NodeFaults.stallDisk(node, PERMANENT_STALL_MS);
+        }
+    }
+
+    private void removeLimits() {
+        Settings.Builder settings = Settings.newBuilder()
+                .setMaxConcurrentMoves(MAX_CONCURRENT_MOVES)
+                .setServerBytesPerSecond(0)
+                .setSchedule(DailyWindows.getDefaultInstance());
+        simulation.requireOutcome(
+                Command.newBuilder()
+                        .setId(createId())
+                        .setUpdateSettings(settings)
+                        .build(),
+                OutcomeStatus.OUTCOME_STATUS_OK);
+        StatusReply status = simulation.readStatus();
+        status.getActiveJobsList()
+                .forEach(job -> requireDefiniteOutcome(Commands.createResume(createId(), job.getId())));
+        status.getHoldsList()
+                .forEach(hold -> requireDefiniteOutcome(Commands.createStartByHold(createId(), hold.getName())));
+    }
+
+    private void checkStopAndAbort() {
+        String job = createId();
+        List<Integer> shards = List.of(random.nextInt(cluster.getTopology().getShardsCount()));
+        requireDefiniteOutcome(Commands.createReshard(job, "25%..75%", shards));
+        cluster.getScheduler().runFor(Draws.drawLogUniform(random, 1, 100));
+        String stop = createId();
+        simulation.requireOutcome(Commands.createStop(stop, "liveness", false), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStartByStopId(createId(), stop), OutcomeStatus.OUTCOME_STATUS_OK);
+        if (random.nextBoolean()) {
+            requireDefiniteOutcome(Commands.createAbort(createId(), job, false));
+        }
+        waitUntilIdle();
+        simulation.readJob(job);
+    }
+
+    private void waitUntilIdle() {
+        simulation.waitWhile(() -> {
+            StatusReply status = simulation.readStatus();
+            if (status.getActiveJobsCount() == 0 && status.getMovesInFlight() == 0 && status.getBalanced()) {
+                return Optional.empty();
+            }
+            cluster.getScheduler().runFor(STATUS_INTERVAL_MS);
+            return Optional.of("jobs or moves have not finished: " + Timeline.formatMessage(status));
+        });
+    }
+
+    private void takeSnapshots() {
+        for (ShardInfo shard : cluster.getTopology().getShardsList()) {
+            simulation.waitWhile(() -> simulation.<Boolean>awaitResult(callback -> simulation
+                            .getOperator()
+                            .takeSnapshot(shard.getId(), OperatorClient.MAX_TIMEOUT_MS, callback))
+                    ? Optional.empty()
+                    : Optional.of("every snapshot of shard " + shard.getId() + " has failed"));
+        }
+    }
+
+    /** The write has no effect on a row that exists, so it cannot hide a lost write from the final reads. */
+    private void checkWrites() {
+        simulation.runOperations(OperationType.SET_IF_ABSENT, simulation.getAllKeys()).stream()
+                .filter(result -> result.isFailure() && result.status() != DataResult.Status.UNKNOWN)
+                .findFirst()
+                .ifPresent(result -> {
+                    throw new Violation("Liveness", "a write failed: " + result.reason());
+                });
+    }
+
+    private void requireDefiniteOutcome(Command command) {
+        simulation.requireOutcome(
+                command,
+                Arrays.stream(OutcomeStatus.values())
+                        .filter(status -> status != OutcomeStatus.OUTCOME_STATUS_RETRYABLE)
+                        .toArray(OutcomeStatus[]::new));
+    }
+
+    private String createId() {
+        return simulation.getRecorder().createCommandId("liveness");
+    }
+}

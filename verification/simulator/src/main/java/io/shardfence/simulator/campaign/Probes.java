@@ -1,0 +1,37 @@
+package io.shardfence.simulator.campaign;
+
+import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.raft.RaftProbe;
+import io.shardfence.routing.ClientProbe;
+import io.shardfence.shard.state.ShardProbe;
+import io.shardfence.simulator.cluster.Trigger;
+import io.shardfence.simulator.fault.FaultKind;
+import io.shardfence.simulator.invariant.MembershipInvariant;
+import io.shardfence.simulator.workload.OperatorAction;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every probe that a campaign must hit. */
+final class Probes {
+    private Probes() {}
+
+    static List<String> listNames() {
+        return Stream.<Enum<?>[]>of(
+                        RaftProbe.values(),
+                        CoordinatorProbe.values(),
+                        ShardProbe.values(),
+                        ClientProbe.values(),
+                        FaultKind.values(),
+                        OperatorAction.values(),
+                        Trigger.values(),
+                        MembershipInvariant.Probe.values())
+                .flatMap(Arrays::stream)
+                .map(Probes::getName)
+                .toList();
+    }
+
+    static String getName(Enum<?> probe) {
+        return probe.getDeclaringClass().getSimpleName() + "." + probe.name();
+    }
+}
