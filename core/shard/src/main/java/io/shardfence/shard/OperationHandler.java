@@ -158,6 +158,10 @@ final class OperationHandler {
             server.env().tracer().hitProbe(ShardProbe.READ_BLOCKED_AFTER_READ_INDEX);
             return;
         }
+        if (!state.isCurrentRestoreToken(pending.operation().getRestoreToken())) {
+            sendResult(pending, ResultCode.RESULT_CODE_RESTORE_FENCE);
+            return;
+        }
         byte[] value = state.readRow(row);
         Result.Builder result =
                 createResult(value == null ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK);

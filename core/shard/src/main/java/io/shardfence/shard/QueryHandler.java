@@ -53,8 +53,8 @@ final class QueryHandler {
         Consumer<ShardQueryReply.Builder> respond = reply -> sendReply(server, peer, query, reply);
         switch (query.getQueryCase()) {
             case LIST_CHUNKS -> readLinearizably(this::listChunks, respond);
-            case OPEN_SNAPSHOT -> readLinearizably(() -> listChunks().setSnapshotId(snapshots.openSnapshot()), respond);
-            case SCAN_KEYS -> readLinearizably(() -> scanKeys(query.getScanKeys()), respond);
+            case OPEN_SNAPSHOT -> readRows(query, () -> listChunks().setSnapshotId(snapshots.openSnapshot()), respond);
+            case SCAN_KEYS -> readRows(query, () -> scanKeys(query.getScanKeys()), respond);
             case READ_SNAPSHOT -> respond.accept(readSnapshot(query.getReadSnapshot()));
             case CLOSE_SNAPSHOT -> {
                 snapshots.close(query.getCloseSnapshot().getSnapshotId());
@@ -62,6 +62,15 @@ final class QueryHandler {
             }
             case QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
         }
+    }
+
+    private void readRows(
+            ShardQuery query, Supplier<ShardQueryReply.Builder> read, Consumer<ShardQueryReply.Builder> respond) {
+        readLinearizably(
+                () -> state.isCurrentRestoreToken(query.getRestoreToken())
+                        ? read.get()
+                        : createReply(ResultCode.RESULT_CODE_RESTORE_FENCE),
+                respond);
     }
 
     private void readLinearizably(Supplier<ShardQueryReply.Builder> read, Consumer<ShardQueryReply.Builder> respond) {

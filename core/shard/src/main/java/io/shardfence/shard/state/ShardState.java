@@ -118,6 +118,11 @@ public final class ShardState {
         return mapVersion;
     }
 
+    /** The restore fence: an unfinished restore excludes everyone else, and one that has ended is excluded itself. */
+    public boolean isCurrentRestoreToken(long restoreToken) {
+        return restoreToken == fence.getRestoreToken();
+    }
+
     public Access getAccess(int chunk) {
         Copy copy = copies.findByChunk(chunk);
         if (!isInitialized() || (copy != null && isBlocking(copy))) {

@@ -25,6 +25,9 @@ public final class WriteActions {
             state.env.tracer().hitProbe(ShardProbe.WRITE_MEETS_FREEZE_IN_LOG);
             return ResultCode.RESULT_CODE_UNAVAILABLE;
         }
+        if (!state.isCurrentRestoreToken(write.getRestoreToken())) {
+            return ResultCode.RESULT_CODE_RESTORE_FENCE;
+        }
         if (write.getMapVersion() < extent.mapVersion()) {
             state.env.tracer().hitProbe(ShardProbe.STALE_MAP_VERSION_REFUSED);
             return ResultCode.RESULT_CODE_STALE_MAP_VERSION;
