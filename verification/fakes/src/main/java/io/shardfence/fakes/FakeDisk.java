@@ -20,6 +20,7 @@ public final class FakeDisk {
     private final ArrayDeque<Consumer<LogImage>> unsyncedLogWrites = new ArrayDeque<>();
     private final List<Runnable> stalledRequests = new ArrayList<>();
     private final List<Object> activeStalls = new ArrayList<>();
+    private final TableImage tableImage = new TableImage();
     private LogImage durableLog = new LogImage();
     private StateImage durableState = StateImage.EMPTY;
     private @Nullable StateImage unsyncedState;
@@ -42,6 +43,7 @@ public final class FakeDisk {
         copy.durableState = durableState;
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
         copy.unsyncedState = unsyncedState;
+        copy.tableImage.copyFrom(tableImage);
         copy.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
         return copy;
     }
@@ -110,6 +112,23 @@ public final class FakeDisk {
         if (corrupt) {
             process.crash();
             throw new DiskFailureException("checksum mismatch on a corrupt disk");
+        }
+    }
+
+    TableImage getTableImage() {
+        return tableImage;
+    }
+
+    long getAvailableTableByteCount() {
+        return full ? 0 : Long.MAX_VALUE;
+    }
+
+    /** Unlike a sync of the log, the operation does not crash the process on a full disk. */
+    void scheduleTableOperation(FakeProcess process, Runnable operation) {
+        if (activeStalls.isEmpty()) {
+            process.scheduleUs(random.nextLong(minSyncDelayUs, maxSyncDelayUs + 1), operation);
+        } else {
+            stalledRequests.add(() -> scheduleTableOperation(process, operation));
         }
     }
 

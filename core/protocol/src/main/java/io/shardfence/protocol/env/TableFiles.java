@@ -1,0 +1,219 @@
+package io.shardfence.protocol.env;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.TableFile;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table files of a process that are outside its state store: exported, arriving, or retained for the log. A file
+ * without a label is temporary, and is deleted at the next start.
+ *
+ * <p>This class keeps the index, and a subclass does the I/O. Methods and callbacks run on the logic thread. No method
+ * waits for the disk, and every callback runs exactly once, after the call has returned.
+ */
+public abstract class TableFiles {
+    private final Map<Long, Entry> entries = new LinkedHashMap<>();
+    private long reservedByteCount;
+
+    /** Returns the files with a durable label, verified or not. */
+    public final List<LabelledTable> list() {
+        return entries.values().stream()
+                .<LabelledTable>mapMulti((entry, output) -> {
+                    if (entry.durableLabel != null) {
+                        output.accept(new LabelledTable(entry.table, entry.durableLabel));
+                    }
+                })
+                .toList();
+    }
+
+    /** Returns whether the file may be ingested. A file recovered at start may not, until {@link #verify} accepts it. */
+    public final boolean has(long id) {
+        Entry entry = entries.get(id);
+        return entry != null && entry.verified;
+    }
+
+    /** Returns whether all bytes of the file are here, verified or not. */
+    public final boolean isStored(long id) {
+        Entry entry = entries.get(id);
+        return entry != null && entry.writtenByteCount == entry.table.getByteCount();
+    }
+
+    /** Returns how many bytes of the file can be read, or -1 if it is neither stored nor arriving. */
+    public final long getReadableByteCount(long id) {
+        Entry entry = entries.get(id);
+        return entry == null ? -1 : entry.writtenByteCount;
+    }
+
+    /** Returns the file's durable label, or null if it has none. */
+    public final @Nullable TableLabel getLabel(long id) {
+        Entry entry = entries.get(id);
+        return entry == null ? null : entry.durableLabel;
+    }
+
+    /** Returns the final size of all files, including those that are arriving. */
+    public final long getTotalByteCount() {
+        return entries.values().stream()
+                .mapToLong(entry -> entry.table.getByteCount())
+                .sum();
+    }
+
+    /** Returns the bytes that arriving files have yet to write. */
+    public final long getReservedByteCount() {
+        return reservedByteCount;
+    }
+
+    /** Returns whether a new file of {@code byteCount} fits beside the reservations. */
+    public final boolean hasSpace(long byteCount) {
+        return reservedByteCount + byteCount <= getAvailableByteCount();
+    }
+
+    /** Deletes the file if it exists. After a crash, a labelled file may be back. */
+    public final void delete(long id) {
+        Entry entry = entries.remove(id);
+        if (entry != null) {
+            reservedByteCount -= entry.table.getByteCount() - entry.writtenByteCount;
+            deleteFile(id);
+        }
+    }
+
+    /** Deletes the file unless it has got a label, as an export does whose recipient has a replica on this node. */
+    public final void deleteTemporary(long id) {
+        Entry entry = entries.get(id);
+        if (entry != null && !entry.labelled) {
+            delete(id);
+        }
+    }
+
+    /** Reserves space for an arriving file, which must not exist. Returns false if it does not fit. */
+    public final boolean create(TableFile table) {
+        if (!hasSpace(table.getByteCount())) {
+            return false;
+        }
+        addEntry(new Entry(table, 0));
+        reservedByteCount += table.getByteCount();
+        return true;
+    }
+
+    /** Appends to an arriving file. The result is false if the disk was full, which deletes the file, or if it was deleted. */
+    public final void append(long id, ByteString piece, Consumer<Boolean> onResult) {
+        Entry entry = getEntry(id);
+        appendBytes(id, piece, written -> {
+            boolean succeeded = finishOperation(entry, written);
+            if (succeeded) {
+                entry.writtenByteCount += piece.size();
+                reservedByteCount -= piece.size();
+            }
+            onResult.accept(succeeded);
+        });
+    }
+
+    /** Reads below {@link #getReadableByteCount}. The result is null if the file was deleted, or is too short and is deleted now. */
+    public final void read(long id, long offset, int byteCount, Consumer<@Nullable ByteString> onPiece) {
+        Entry entry = getEntry(id);
+        readBytes(id, offset, byteCount, piece -> onPiece.accept(finishOperation(entry, piece != null) ? piece : null));
+    }
+
+    /** Checks a stored file's size and checksum, and deletes it if they differ. The result is that of {@link #has}. */
+    public final void verify(long id, Consumer<Boolean> onResult) {
+        Entry entry = getEntry(id);
+        computeChecksum(id, actual -> {
+            entry.verified = finishOperation(entry, entry.table.equals(actual));
+            onResult.accept(entry.verified);
+        });
+    }
+
+    /**
+     * Makes a stored file durable under {@code label}, which replaces any other. The result is false if the disk was
+     * full, which leaves the file as it was, or if the file was deleted.
+     */
+    public final void setLabel(long id, TableLabel label, Consumer<Boolean> onResult) {
+        Entry entry = getEntry(id);
+        entry.labelled = true;
+        saveLabel(new LabelledTable(entry.table, label), saved -> {
+            boolean succeeded = saved && isCurrent(entry);
+            if (succeeded) {
+                entry.durableLabel = label;
+            }
+            entry.labelled = entry.durableLabel != null;
+            onResult.accept(succeeded);
+        });
+    }
+
+    /** Adds a temporary file that the state store has written. */
+    public final void register(TableFile table) {
+        Entry entry = new Entry(table, table.getByteCount());
+        entry.verified = true;
+        addEntry(entry);
+    }
+
+    /** Adds a file that the subclass found at start. */
+    protected final void addRecoveredFile(LabelledTable file) {
+        Entry entry = new Entry(file.table(), file.table().getByteCount());
+        entry.labelled = true;
+        entry.durableLabel = file.label();
+        addEntry(entry);
+    }
+
+    /** Returns the free space that table files may use. */
+    protected abstract long getAvailableByteCount();
+
+    /** Creates the file if needed. All operations on one id but reads take effect in the order of the calls. */
+    protected abstract void appendBytes(long id, ByteString piece, Consumer<Boolean> onResult);
+
+    protected abstract void readBytes(long id, long offset, int byteCount, Consumer<@Nullable ByteString> onPiece);
+
+    /** The result is null if the file does not exist. */
+    protected abstract void computeChecksum(long id, Consumer<@Nullable TableFile> onResult);
+
+    protected abstract void saveLabel(LabelledTable file, Consumer<Boolean> onResult);
+
+    protected abstract void deleteFile(long id);
+
+    /** Returns whether the operation succeeded on a file that still exists. A failure deletes the file. */
+    private boolean finishOperation(Entry entry, boolean succeeded) {
+        if (!succeeded && isCurrent(entry)) {
+            delete(entry.table.getId());
+        }
+        return isCurrent(entry);
+    }
+
+    private boolean isCurrent(Entry entry) {
+        return entry.equals(entries.get(entry.table.getId()));
+    }
+
+    private void addEntry(Entry entry) {
+        if (entries.putIfAbsent(entry.table.getId(), entry) != null) {
+            throw new IllegalStateException("table file " + Long.toHexString(entry.table.getId()) + " already exists");
+        }
+    }
+
+    private Entry getEntry(long id) {
+        Entry entry = entries.get(id);
+        if (entry == null) {
+            throw new IllegalStateException("table file " + Long.toHexString(id) + " does not exist");
+        }
+        return entry;
+    }
+
+    public record LabelledTable(TableFile table, TableLabel label) {}
+
+    private static final class Entry {
+        final TableFile table;
+        long writtenByteCount;
+        boolean verified;
+        /** Also true while the first label is being saved. */
+        boolean labelled;
+
+        @Nullable
+        TableLabel durableLabel;
+
+        Entry(TableFile table, long writtenByteCount) {
+            this.table = table;
+            this.writtenByteCount = writtenByteCount;
+        }
+    }
+}

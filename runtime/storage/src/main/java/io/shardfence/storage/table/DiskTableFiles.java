@@ -1,0 +1,274 @@
+package io.shardfence.storage.table;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.config.DurableFiles;
+import io.shardfence.protocol.TableChecksum;
+import io.shardfence.protocol.env.TableFiles;
+import io.shardfence.protocol.wire.TableFile;
+import io.shardfence.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Table files in a directory. A file's path never changes, and its bytes are never overwritten, so the state store may
+ * link to it. The transfers' windows bound the queues of the I/O threads.
+ */
+public final class DiskTableFiles extends TableFiles implements AutoCloseable {
+    /** An arriving file is synced whenever it has grown by this much, so the log's fsync never waits behind more. */
+    private static final long SYNC_INTERVAL_BYTES = 1 << 20;
+
+    /** Above the state store's margin, so that transfers stop before users' writes are refused. */
+    private static final long MARGIN_BYTES = 3L << 29;
+
+    private static final double MAX_MARGIN_FRACTION = 0.125;
+    private static final int WRITER_THREAD_COUNT = 3;
+    private static final int READER_THREAD_COUNT = 2;
+    private static final long CLOSE_TIMEOUT_S = 60;
+    private static final ThreadLocal<ByteBuffer> CHECKSUM_BUFFER =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(128 << 10));
+
+    private final Path directory;
+    private final Executor logicExecutor;
+    private final long marginBytes;
+    private final SecureRandom idGenerator = new SecureRandom();
+    private final ExecutorService writers = createThreadPool(WRITER_THREAD_COUNT, "shardfence-table-write");
+    private final ExecutorService readers = createThreadPool(READER_THREAD_COUNT, "shardfence-table-read");
+    /** The last operation of each file that has any pending. */
+    private final Map<Long, CompletableFuture<Void>> lastOperations = new ConcurrentHashMap<>();
+
+    private final Map<Long, Path> labelPaths = new ConcurrentHashMap<>();
+    private volatile boolean closed;
+
+    /** Recovers the labelled files and deletes the others. Callbacks and failures go to {@code logicExecutor}. */
+    public DiskTableFiles(Path directory, Executor logicExecutor) {
+        this.directory = directory;
+        this.logicExecutor = logicExecutor;
+        try {
+            DurableFiles.createDirectories(directory);
+            recoverFiles();
+        } catch (IOException e) {
+            throw new StorageException("cannot open the table files in " + directory, e);
+        }
+        marginBytes = Math.min(
+                MARGIN_BYTES, (long) (MAX_MARGIN_FRACTION * directory.toFile().getTotalSpace()));
+    }
+
+    /** Returns the id for a file that the caller will write at {@link #getPath}. Any thread may call it. */
+    public long generateId() {
+        return idGenerator.nextLong();
+    }
+
+    /** Any thread may call it. */
+    public Path getPath(long id) {
+        return directory.resolve("%016x.sst".formatted(id));
+    }
+
+    /** Reads the whole file, for {@link #register}. It blocks, so call it from another thread than the logic thread. */
+    public TableFile describeFile(long id) throws IOException {
+        TableChecksum checksum = new TableChecksum();
+        ByteBuffer buffer = CHECKSUM_BUFFER.get();
+        try (FileChannel channel = FileChannel.open(getPath(id), READ)) {
+            while (channel.read(buffer.clear()) >= 0) {
+                checksum.update(buffer.flip());
+            }
+        }
+        return checksum.toTableFile(id);
+    }
+
+    /** Waits for the operations that are running. As in a crash, those that are queued are lost. */
+    @Override
+    public void close() {
+        closed = true;
+        readers.shutdown();
+        writers.shutdown();
+        try {
+            writers.awaitTermination(CLOSE_TIMEOUT_S, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** The kernel answers from memory. */
+    @Override
+    protected long getAvailableByteCount() {
+        return directory.toFile().getUsableSpace() - marginBytes;
+    }
+
+    @Override
+    protected void appendBytes(long id, ByteString piece, Consumer<Boolean> onResult) {
+        submitWrite(id, onResult, () -> {
+            try (FileChannel channel = FileChannel.open(getPath(id), CREATE, APPEND)) {
+                long offset = channel.size();
+                for (ByteBuffer buffer = piece.asReadOnlyByteBuffer(); buffer.hasRemaining(); ) {
+                    channel.write(buffer);
+                }
+                if ((offset + piece.size()) / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES) {
+                    channel.force(false);
+                }
+            }
+        });
+    }
+
+    @Override
+    protected void readBytes(long id, long offset, int byteCount, Consumer<@Nullable ByteString> onPiece) {
+        readers.execute(() -> runOperation(() -> {
+            ByteString piece = readPiece(id, offset, byteCount);
+            return () -> onPiece.accept(piece);
+        }));
+    }
+
+    @Override
+    protected void computeChecksum(long id, Consumer<@Nullable TableFile> onResult) {
+        submitInOrder(id, () -> {
+            TableFile actual = Files.exists(getPath(id)) ? describeFile(id) : null;
+            return () -> onResult.accept(actual);
+        });
+    }
+
+    @Override
+    protected void saveLabel(LabelledTable file, Consumer<Boolean> onResult) {
+        long id = file.table().getId();
+        submitWrite(id, onResult, () -> {
+            syncPath(getPath(id));
+            Path path = directory.resolve(LabelFileName.format(file));
+            Path previousPath = labelPaths.get(id);
+            if (previousPath == null) {
+                Files.createFile(path);
+            } else {
+                Files.move(previousPath, path);
+            }
+            labelPaths.put(id, path);
+            syncPath(directory);
+        });
+    }
+
+    @Override
+    protected void deleteFile(long id) {
+        submitInOrder(id, () -> {
+            Path labelPath = labelPaths.remove(id);
+            if (labelPath != null) {
+                Files.deleteIfExists(labelPath);
+            }
+            Files.deleteIfExists(getPath(id));
+            return () -> {};
+        });
+    }
+
+    private @Nullable ByteString readPiece(long id, long offset, int byteCount) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+        try (FileChannel channel = FileChannel.open(getPath(id), READ)) {
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, offset + buffer.position()) < 0) {
+                    return null;
+                }
+            }
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+        return UnsafeByteOperations.unsafeWrap(buffer.array());
+    }
+
+    /** A failed write does not stop the node: the disk may be full, and the file is not yet relied on. */
+    private void submitWrite(long id, Consumer<Boolean> onResult, Write write) {
+        submitInOrder(id, () -> {
+            try {
+                write.run();
+                return () -> onResult.accept(true);
+            } catch (IOException e) {
+                LoggerFactory.getLogger(DiskTableFiles.class).warn("cannot write {}: {}", getPath(id), e.toString());
+                return () -> onResult.accept(false);
+            }
+        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // runOperation reports failures.
+    private void submitInOrder(long id, Callable<Runnable> operation) {
+        CompletableFuture<Void> future = lastOperations
+                .getOrDefault(id, CompletableFuture.completedFuture(null))
+                .thenRunAsync(() -> runOperation(operation), writers);
+        lastOperations.put(id, future);
+        future.thenRun(() -> lastOperations.remove(id, future));
+    }
+
+    /** {@code operation} returns the task for the logic thread. */
+    private void runOperation(Callable<Runnable> operation) {
+        if (closed) {
+            return;
+        }
+        try {
+            logicExecutor.execute(operation.call());
+        } catch (Throwable failure) {
+            logicExecutor.execute(() -> {
+                throw StorageException.forFailure("cannot access the table files in " + directory, failure);
+            });
+        }
+    }
+
+    private void recoverFiles() throws IOException {
+        List<Path> paths;
+        try (Stream<Path> stream = Files.list(directory)) {
+            paths = stream.sorted().toList();
+        }
+        Set<Path> obsoletePaths = new HashSet<>(paths);
+        for (Path path : paths) {
+            LabelledTable file = LabelFileName.parse(path.getFileName().toString());
+            if (file == null) {
+                continue;
+            }
+            Path tablePath = getPath(file.table().getId());
+            if (tablePath.toFile().length() == file.table().getByteCount() && obsoletePaths.remove(tablePath)) {
+                obsoletePaths.remove(path);
+                labelPaths.put(file.table().getId(), path);
+                addRecoveredFile(file);
+            }
+        }
+        for (Path path : obsoletePaths) {
+            Files.delete(path);
+        }
+        // The previous process may have ended between creating a label and syncing it.
+        syncPath(directory);
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static ExecutorService createThreadPool(int threadCount, String name) {
+        return Executors.newFixedThreadPool(threadCount, task -> {
+            Thread thread = new Thread(task, name);
+            thread.setDaemon(true);
+            return thread;
+        });
+    }
+
+    private interface Write {
+        void run() throws IOException;
+    }
+}
