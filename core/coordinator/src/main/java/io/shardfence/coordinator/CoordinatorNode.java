@@ -1,7 +1,9 @@
 package io.shardfence.coordinator;
 
 import io.shardfence.coordinator.leader.Leader;
+import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;
+import io.shardfence.coordinator.monitor.ServerLinks;
 import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.monitor.TopologyRelay;
 import io.shardfence.coordinator.request.RequestRouter;
@@ -20,6 +22,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.Topology;
@@ -44,20 +47,23 @@ public final class CoordinatorNode implements Endpoint {
     private final TopologyRelay relay;
     private final RequestRouter router;
     private final RaftHost raftHost;
+    private final ServerLinks links;
+    private final LinkHandover handover;
     private Topology topology;
     private Consumer<Topology> topologyListener = changed -> {};
     private @Nullable CoordinatorMachine machine;
 
     /** {@code spec} takes effect only if the log is empty. With {@code bootstrap}, an empty disk founds the group. */
     public CoordinatorNode(
-            Environment env,
+            Environment directEnv,
             LogStore logStore,
             StateStore stateStore,
             ClusterSpec spec,
             boolean bootstrap,
             CoordinatorRules rules,
             RaftOptions raftOptions) {
-        this.env = env;
+        links = new ServerLinks(directEnv, this::getTopology);
+        env = directEnv.withNetwork(links);
         this.spec = spec;
         this.bootstrap = bootstrap;
         topology = spec.getTopology();
@@ -76,6 +82,7 @@ public final class CoordinatorNode implements Endpoint {
                     return machine;
                 },
                 raftOptions);
+        handover = new LinkHandover(env, liveness, raftHost);
     }
 
     public void start() {
@@ -129,7 +136,8 @@ public final class CoordinatorNode implements Endpoint {
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> onReport(peer, message.getShardReport());
-            case SERVER_HEARTBEAT -> onHeartbeat(peer, message.getServerHeartbeat());
+            case SERVER_HEARTBEAT -> onHeartbeat(peer, message.getServerHeartbeat(), false);
+            case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }
     }
@@ -137,7 +145,7 @@ public final class CoordinatorNode implements Endpoint {
     @Override
     public void onDisconnect(int peer) {
         raftHost.onDisconnect(peer);
-        if (peer > 0) {
+        if (peer > 0 && !links.isRelayed(peer)) {
             reports.onDisconnect(peer);
             Leader leader = getLeader();
             if (leader != null) {
@@ -159,9 +167,23 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
-    private void onHeartbeat(int peer, ServerHeartbeat heartbeat) {
+    private void onRelay(int peer, Relay relayed) {
+        if (!links.onRelay(peer, relayed)) {
+            return;
+        }
+        if (relayed.getMessage().hasServerHeartbeat()) {
+            onHeartbeat(relayed.getSource(), relayed.getMessage().getServerHeartbeat(), true);
+        } else {
+            onMessage(relayed.getSource(), relayed.getMessage());
+        }
+    }
+
+    private void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
         liveness.onHeartbeat(peer, heartbeat);
         Leader leader = getLeader();
+        if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {
+            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null);
+        }
         if (leader != null && peer > 0) {
             leader.onHeartbeat(peer, heartbeat);
         } else if (peer > 0) {
@@ -179,7 +201,9 @@ public final class CoordinatorNode implements Endpoint {
 
     /** Coordinators send heartbeats as servers do, so that each can name the others' waiting replicas. */
     private void exchangeHeartbeats() {
+        links.removeExpiredLinks();
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
+                .setLinkedServerCount(links.getLinkedServerCount())
                 .setTopologyVersion(topology.getVersion())
                 .addAllWaitingReplicas(raftHost.getWaitingReplicas())
                 .build();
@@ -189,6 +213,7 @@ public final class CoordinatorNode implements Endpoint {
         Topologies.listCoordinators(topology).stream()
                 .filter(node -> node != env.nodeId())
                 .forEach(node -> env.network().send(node, Lane.CONTROL, message));
+        handover.checkLinks(Topologies.listCoordinators(topology), isLeader() ? getTerm() : 0);
     }
 
     private void setTopology(Topology applied) {

@@ -20,6 +20,11 @@ public final class Topologies {
                 .toList();
     }
 
+    /** Returns no node if {@code shard} is newer than {@code topology}. */
+    public static List<Integer> listReplicas(Topology topology, int shard) {
+        return shard < topology.getShardsCount() ? topology.getShards(shard).getReplicasList() : List.of();
+    }
+
     public static ShardInfo.Builder createFormingShard(int id, List<Integer> replicas) {
         return ShardInfo.newBuilder()
                 .setId(id)

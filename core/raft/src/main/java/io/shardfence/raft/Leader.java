@@ -23,6 +23,7 @@ final class Leader {
     final long startTimeMs;
     final ReadQueue reads = new ReadQueue();
     final LeaderTransfer transfer;
+    final MemberProbes probes;
 
     private final RaftGroup group;
     private final HostContext host;
@@ -38,6 +39,7 @@ final class Leader {
         firstIndex = group.log.getLastIndex() + 1;
         startTimeMs = host.getNowMs();
         transfer = new LeaderTransfer(this, group, host);
+        probes = new MemberProbes(this, group, host);
         membershipDriver = new MembershipDriver(this, group, host);
     }
 
@@ -179,6 +181,7 @@ final class Leader {
         }
         waiting |= membershipDriver.onTick();
         waiting |= transfer.onTick();
+        waiting |= probes.onTick();
         return waiting;
     }
 

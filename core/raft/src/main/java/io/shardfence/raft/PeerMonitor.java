@@ -36,6 +36,14 @@ final class PeerMonitor {
         return peer.alive && !peer.declinesLeadership ? host.getNowMs() - peer.eligibleSinceMs : -1;
     }
 
+    boolean isDiskHung(int node) {
+        return node == host.nodeId ? host.syncer.isDiskHung() : getPeer(node).diskHung;
+    }
+
+    boolean declinesLeadership(int node) {
+        return node == host.nodeId ? host.declinesLeadership() : getPeer(node).declinesLeadership;
+    }
+
     boolean isDiskNearlyFull(int node) {
         return node == host.nodeId ? ownDiskNearlyFull : getPeer(node).diskNearlyFull;
     }
@@ -124,6 +132,7 @@ final class PeerMonitor {
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
+        peer.diskHung = heartbeat.getDiskHung();
         if (peer.declinesLeadership || peer.diskNearlyFull) {
             peer.eligibleSinceMs = nowMs;
         }
@@ -136,6 +145,7 @@ final class PeerMonitor {
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
+                .setDiskHung(host.syncer.isDiskHung())
                 .setDeclinesLeadership(host.declinesLeadership());
         if (peer.clockOffsetMs != null) {
             heartbeat.setEchoTimeMs(schedulerMs + peer.clockOffsetMs);
@@ -182,6 +192,7 @@ final class PeerMonitor {
         boolean sharesGroup;
         boolean declinesLeadership;
         boolean diskNearlyFull;
+        boolean diskHung;
         long uptimeMs;
         long lastHeardMs;
         long eligibleSinceMs;

@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of all Raft groups in one process. It performs no I/O itself, and is confined to one thread. */
 public final class RaftHost {
@@ -131,11 +134,36 @@ public final class RaftHost {
     public List<WaitingReplica> getWaitingReplicas() {
         return host.groups.values().stream()
                 .filter(group -> !group.recovery.isComplete())
-                .map(group -> WaitingReplica.newBuilder()
-                        .setGroup(group.id)
-                        .addAllMissingNodes(group.recovery.getMissingNodes())
-                        .build())
+                .map(group -> group.recovery.describeWait())
                 .toList();
+    }
+
+    /** Describes the members of each group that this process leads, from their recent traffic. */
+    public List<GroupHealth> describeLedGroups() {
+        return host.groups.values().stream()
+                .filter(RaftGroup::isLeader)
+                .map(group ->
+                        Objects.requireNonNull(group.getLeaderRole()).probes.describeMembers())
+                .toList();
+    }
+
+    /**
+     * Appends an empty entry to {@code group}, and calls back within about a second. Only the members that made the entry
+     * durable are usable. There is no callback if this process does not lead the group, hands it over or is overloaded.
+     */
+    public void probeMembers(int group, Consumer<GroupHealth> callback) {
+        Leader leader = findLeaderRole(group);
+        if (leader != null) {
+            leader.probes.startProbe(callback);
+        }
+    }
+
+    /** Begins to hand {@code group} over. Returns false unless this process leads it and {@code node} is eligible. */
+    public boolean transferLeadership(int group, int node) {
+        Leader leader = findLeaderRole(group);
+        return leader != null
+                && !leader.transfer.isActive()
+                && leader.transfer.startToBestVoter(voter -> voter == node);
     }
 
     /** Returns whether the replica of {@code group} was never bootstrapped and has learned nothing from a peer. */
@@ -194,6 +222,11 @@ public final class RaftHost {
                 new RaftGroup(group, host, RaftHardState.getDefaultInstance(), RaftCheckpoint.getDefaultInstance());
         host.groups.put(group, replica);
         return replica;
+    }
+
+    private @Nullable Leader findLeaderRole(int group) {
+        RaftGroup replica = host.groups.get(group);
+        return replica != null && replica.isLeader() ? replica.getLeaderRole() : null;
     }
 
     private List<RaftGroup> copyGroups() {

@@ -4,6 +4,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
+import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,11 +28,17 @@ final class Recovery {
     private static final long RETRY_MS = 100;
     private static final int MAX_RETRY_EXPONENT = 3;
 
+    /** A recovering peer repeats its request more often than this. */
+    private static final long MAX_REQUEST_AGE_MS = 3 * (RETRY_MS << MAX_RETRY_EXPONENT);
+
     private final RaftGroup group;
     private final HostContext host;
     private final Map<Integer, RaftRecoveryReply> answers = new TreeMap<>();
     /** The peers whose answers wait for the disk, so that a hung disk queues one for each. */
     private final Set<Integer> unansweredPeers = new TreeSet<>();
+
+    /** When each peer last asked from an empty disk. Such a peer knows no members, so it sends no heartbeats. */
+    private final Map<Integer, Long> emptyDiskRequestTimesMs = new TreeMap<>();
 
     private Phase phase = Phase.ASKING;
     private RaftRecoveryReply floor = RaftRecoveryReply.getDefaultInstance();
@@ -88,13 +95,32 @@ final class Recovery {
                     .map(Map.Entry::getKey)
                     .toList();
         }
-        Set<Integer> nodes = getKnownVoters();
-        if (nodes.isEmpty()) {
-            nodes.addAll(group.state.contacts);
-        }
+        Set<Integer> nodes = getPresumedVoters();
         nodes.remove(host.nodeId);
         nodes.removeAll(answers.keySet());
         return List.copyOf(nodes);
+    }
+
+    /** Collects the evidence from which an operator is told why this replica waits. */
+    WaitingReplica describeWait() {
+        WaitingReplica.Builder waiting = WaitingReplica.newBuilder()
+                .setGroup(group.id)
+                .addAllMissingNodes(getMissingNodes())
+                .setCatchingUp(hasEnoughAnswers() && group.getLeader() != 0);
+        List<Integer> voters = List.copyOf(getPresumedVoters());
+        for (int node : voters) {
+            if (hasEmptyDisk(node)) {
+                waiting.addEmptyNodes(node);
+            } else if (!host.peers.isAlive(node)) {
+                waiting.addSilentNodes(node);
+            }
+        }
+        return waiting.setTrustResumes(group.getLeader() == 0
+                        && !getKnownVoters().isEmpty()
+                        && voters.stream().anyMatch(node -> !hasEmptyDisk(node) && host.peers.isAlive(node))
+                        && Quorums.hasQuorum(
+                                voters, node -> !waiting.getSilentNodesList().contains(node)))
+                .build();
     }
 
     /** Treats the answers of the live peers as enough. */
@@ -112,6 +138,11 @@ final class Recovery {
     }
 
     void onRequest(int peer, RaftRecoveryRequest request) {
+        if (request.getEmptyDisk()) {
+            emptyDiskRequestTimesMs.put(peer, host.getNowMs());
+        } else {
+            emptyDiskRequestTimesMs.remove(peer);
+        }
         if (phase == Phase.ASKING && !answers.containsKey(peer) && group.state.initialized && retryCount > 1) {
             // The peer has just come up, so the next retry need not wait for the backoff.
             nextRetryMs = Math.min(nextRetryMs, host.getNowMs() + RETRY_MS);
@@ -171,6 +202,7 @@ final class Recovery {
         nodes.removeAll(List.of(0, host.nodeId));
         RaftRecoveryRequest request = RaftRecoveryRequest.newBuilder()
                 .setIncarnation(getIncarnation())
+                .setEmptyDisk(!group.state.initialized)
                 .build();
         for (int node : nodes) {
             group.send(node, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryRequest(request));
@@ -258,6 +290,18 @@ final class Recovery {
     private RaftAppliedState getKnownCommit() {
         long commitIndex = group.state.commitIndex;
         return commitIndex >= reportedCommit.getIndex() ? group.log.describeEntry(commitIndex) : reportedCommit;
+    }
+
+    private boolean hasEmptyDisk(int node) {
+        Long requestTimeMs = emptyDiskRequestTimesMs.get(node);
+        return node == host.nodeId
+                ? !group.state.initialized
+                : requestTimeMs != null && host.getNowMs() - requestTimeMs <= MAX_REQUEST_AGE_MS;
+    }
+
+    private Set<Integer> getPresumedVoters() {
+        Set<Integer> voters = getKnownVoters();
+        return voters.isEmpty() ? new TreeSet<>(group.state.contacts) : voters;
     }
 
     private Set<Integer> getKnownVoters() {

@@ -78,6 +78,10 @@ final class Replicator {
         return !unresponsive && host.peers.isAlive(node);
     }
 
+    boolean isRecoveryComplete() {
+        return recoveryComplete;
+    }
+
     boolean isCaughtUp() {
         return recoveryComplete && isResponsive() && (keepsPace || matchIndex >= group.state.commitIndex);
     }

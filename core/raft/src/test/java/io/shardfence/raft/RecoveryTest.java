@@ -38,6 +38,8 @@ class RecoveryTest {
                 .containsExactly(WaitingReplica.newBuilder()
                         .setGroup(GROUP)
                         .addMissingNodes(1)
+                        .addSilentNodes(1)
+                        .setTrustResumes(true)
                         .build());
 
         cluster.restartNode(1);

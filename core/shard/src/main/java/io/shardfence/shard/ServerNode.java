@@ -12,7 +12,10 @@ import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HealthProbe;
+import io.shardfence.protocol.wire.HealthProbeReply;
 import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ServerHeartbeat;
@@ -35,6 +38,7 @@ public final class ServerNode implements Endpoint {
     private final ServerContext server;
     private final HostedShards shards;
     private final RaftHost raftHost;
+    private final CoordinatorLinks coordinatorLinks;
     private Consumer<Topology> topologyListener = topology -> {};
     private int unsavedTopologyCount;
 
@@ -46,11 +50,13 @@ public final class ServerNode implements Endpoint {
             Topology seed,
             ShardRules rules,
             RaftOptions options) {
+        ShardDirectory directory = new ShardDirectory(seed);
+        coordinatorLinks = new CoordinatorLinks(env, directory);
         server = new ServerContext(
-                env,
+                env.withNetwork(coordinatorLinks),
                 rules,
                 stateStore::isCongested,
-                new ShardDirectory(seed),
+                directory,
                 new RowDigestCache(),
                 new ClientReplies(env),
                 new CopyScheduler(env.scheduler(), rules.getMaxPageBytes()),
@@ -114,7 +120,12 @@ public final class ServerNode implements Endpoint {
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
-            case COORDINATOR_HEARTBEAT -> onCoordinatorHeartbeat(message.getCoordinatorHeartbeat());
+            case COORDINATOR_HEARTBEAT -> {
+                coordinatorLinks.onDirectHeartbeat(peer, message.getCoordinatorHeartbeat());
+                onCoordinatorHeartbeat(message.getCoordinatorHeartbeat());
+            }
+            case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
+            case RELAY -> onRelay(peer, message.getRelay());
             default -> {
                 // The rest is for the router that shares this process.
             }
@@ -179,8 +190,29 @@ public final class ServerNode implements Endpoint {
         }
     }
 
+    private void onRelay(int peer, Relay relay) {
+        if (!coordinatorLinks.onRelay(peer, relay)) {
+            return;
+        }
+        if (relay.getMessage().hasCoordinatorHeartbeat()) {
+            onCoordinatorHeartbeat(relay.getMessage().getCoordinatorHeartbeat());
+        } else {
+            onMessage(relay.getSource(), relay.getMessage());
+        }
+    }
+
+    private void onHealthProbe(int peer, HealthProbe probe) {
+        HealthProbeReply.Builder reply = HealthProbeReply.newBuilder().setRoundId(probe.getRoundId());
+        raftHost.probeMembers(
+                probe.getShard(),
+                health -> server.send(
+                        peer, Lane.CONTROL, Envelope.newBuilder().setHealthProbeReply(reply.setHealth(health))));
+    }
+
     private void onCoordinatorHeartbeat(CoordinatorHeartbeat heartbeat) {
-        server.copyScheduler().onCoordinatorContact();
+        if (heartbeat.getFromLeader()) {
+            server.copyScheduler().onCoordinatorContact();
+        }
         Topology topology = heartbeat.getTopology();
         if (topology.getVersion() <= getTopology().getVersion()) {
             return;
@@ -213,13 +245,11 @@ public final class ServerNode implements Endpoint {
     }
 
     private void sendHeartbeats() {
-        Envelope heartbeat = Envelope.newBuilder()
-                .setServerHeartbeat(ServerHeartbeat.newBuilder()
+        coordinatorLinks.sendHeartbeat(
+                ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
-                        .addAllWaitingReplicas(raftHost.getWaitingReplicas()))
-                .build();
-        server.directory()
-                .getCoordinators()
-                .forEach(node -> server.env().network().send(node, Lane.CONTROL, heartbeat));
+                        .addAllWaitingReplicas(raftHost.getWaitingReplicas())
+                        .addAllLedGroups(raftHost.describeLedGroups()),
+                raftHost.getGroups());
     }
 }

@@ -48,6 +48,7 @@ final class LivenessPhase {
         PAUSE,
         INPUT_LOSS,
         OUTPUT_LOSS,
+        ROLE_PARTITION,
         DISK_HANG
     }
 
@@ -124,6 +125,7 @@ final class LivenessPhase {
             case PAUSE -> NodeFaults.pauseNode(node);
             case INPUT_LOSS -> networkFaults.isolateNode(node, true, false);
             case OUTPUT_LOSS -> networkFaults.isolateNode(node, false, true);
+            case ROLE_PARTITION -> networkFaults.partitionFromOtherRole(node);
             case DISK_HANG -> NodeFaults.stallDisk(node, PERMANENT_STALL_MS);
         }
     }

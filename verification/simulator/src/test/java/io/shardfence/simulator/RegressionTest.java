@@ -118,8 +118,9 @@ class RegressionTest {
         stale.getRaftHost().requestCheckpoint();
         simulation.getScheduler().runFor(100);
         stale.getProcess().crash();
-        network.addFilter((sender, receiver, lane, message) ->
-                !message.hasCoordinatorHeartbeat() || (receiver != stale.getId() && receiver != removed.getId()));
+        network.addFilter((sender, receiver, lane, message) -> !(message.hasCoordinatorHeartbeat()
+                        || message.getRelay().getMessage().hasCoordinatorHeartbeat())
+                || (receiver != stale.getId() && receiver != removed.getId()));
         removed.getRaftHost().handOverAll();
         Command removal = Command.newBuilder()
                 .setId("remove")

@@ -10,14 +10,10 @@ import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.stream.Stream;
 
-/** Answers the servers' heartbeats, and brings each server the current topology. */
+/** Brings each server the current topology. */
 final class TopologyPublisher {
     /** A topology can take longer to arrive than a heartbeat interval. */
     private static final long RESEND_DELAY_MS = 1_500;
-
-    private static final Envelope EMPTY_HEARTBEAT = Envelope.newBuilder()
-            .setCoordinatorHeartbeat(CoordinatorHeartbeat.getDefaultInstance())
-            .build();
 
     private final LeaderContext context;
     private final Int2LongLinkedOpenHashMap sentMsByNode = new Int2LongLinkedOpenHashMap();
@@ -58,8 +54,6 @@ final class TopologyPublisher {
                 && (!sentMsByNode.containsKey(node)
                         || context.getNowMs() - sentMsByNode.get(node) >= RESEND_DELAY_MS)) {
             sendTopology(node);
-        } else {
-            context.env().network().send(node, Lane.CONTROL, EMPTY_HEARTBEAT);
         }
     }
 

@@ -76,6 +76,14 @@ public final class NodeLiveness {
         return entry != null && isAlive(entry);
     }
 
+    /** Returns an empty heartbeat unless {@code node} is alive. */
+    public ServerHeartbeat getRecentHeartbeat(int node) {
+        Entry entry = entries.get(node);
+        return entry != null && isAlive(entry)
+                ? Objects.requireNonNull(entry.heartbeat)
+                : ServerHeartbeat.getDefaultInstance();
+    }
+
     public long getSilentMs(int node) {
         Entry entry = entries.get(node);
         return entry == null ? 0 : entry.silentMs;

@@ -164,6 +164,7 @@ public final class FaultInjector {
             case PEER_PARTITION -> networkFaults.partitionFromPeers(node);
             case PARTITION -> networkFaults.partitionNetwork(node, true);
             case ONE_WAY_PARTITION -> networkFaults.partitionNetwork(node, false);
+            case ROLE_PARTITION -> networkFaults.partitionFromOtherRole(node);
             case SLOW_LINKS -> networkFaults.slowLinks(node);
             case LOSSY_NETWORK -> networkFaults.degradeNetwork();
             case CONNECTION_RESETS -> networkFaults.resetConnections(node);

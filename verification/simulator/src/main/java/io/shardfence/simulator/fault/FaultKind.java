@@ -17,6 +17,8 @@ public enum FaultKind {
     PEER_PARTITION(5),
     PARTITION(3),
     ONE_WAY_PARTITION(3),
+    /** From the nodes of the other role, in one or both directions. */
+    ROLE_PARTITION(3),
     SLOW_LINKS(2),
     LOSSY_NETWORK(2),
     CONNECTION_RESETS(2),

@@ -48,6 +48,17 @@ public final class NetworkFaults {
         return blockLinks(List.of(node.getId()), peers, true);
     }
 
+    public Runnable partitionFromOtherRole(SimulatedNode node) {
+        List<Integer> inside = List.of(node.getId());
+        List<Integer> outside = cluster.getAllNodes().stream()
+                .filter(other -> other.isCoordinator() != node.isCoordinator())
+                .map(SimulatedNode::getId)
+                .toList();
+        return random.nextBoolean()
+                ? blockLinks(inside, outside, random.nextBoolean())
+                : blockLinks(outside, inside, random.nextBoolean());
+    }
+
     Runnable partitionNetwork(SimulatedNode node, boolean isSymmetric) {
         double insideProbability = random.nextBoolean() ? 0 : 0.4;
         double bridgeProbability = random.nextBoolean() ? 0 : 0.4;
@@ -114,8 +125,10 @@ public final class NetworkFaults {
     }
 
     Runnable dropTopologies(SimulatedNode node) {
-        return addFilter((sender, receiver, lane, message) ->
-                receiver != node.getId() || !message.getCoordinatorHeartbeat().hasTopology());
+        return addFilter((sender, receiver, lane, message) -> receiver != node.getId()
+                || !(message.hasRelay() ? message.getRelay().getMessage() : message)
+                        .getCoordinatorHeartbeat()
+                        .hasTopology());
     }
 
     Runnable damageCopyBatches() {

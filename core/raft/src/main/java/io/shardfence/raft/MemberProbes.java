@@ -1,0 +1,93 @@
+package io.shardfence.raft;
+
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** Tells which members of a led group can acknowledge a write, from recent traffic or from an entry written for it. */
+final class MemberProbes {
+    private static final long TIMEOUT_MS = 1_000;
+    private static final int MAX_PENDING_PROBES = 16;
+
+    private final Leader leader;
+    private final RaftGroup group;
+    private final HostContext host;
+    private final ArrayDeque<Probe> probes = new ArrayDeque<>();
+
+    private record Probe(long index, long deadlineMs, Consumer<GroupHealth> callback) {}
+
+    MemberProbes(Leader leader, RaftGroup group, HostContext host) {
+        this.leader = leader;
+        this.group = group;
+        this.host = host;
+    }
+
+    GroupHealth describeMembers() {
+        return describeMembers(0);
+    }
+
+    /** An acknowledgement of a new entry cannot predate the call, and proves that the member's disk works. */
+    void startProbe(Consumer<GroupHealth> callback) {
+        if (probes.size() < MAX_PENDING_PROBES && !leader.transfer.isActive()) {
+            leader.append(Payloads.NO_OP, null);
+            long timeoutMs = TIMEOUT_MS + 2 * host.peers.getMaxRoundTripMs(group.getVoters());
+            probes.add(new Probe(group.log.getLastIndex(), host.getNowMs() + timeoutMs, callback));
+        }
+    }
+
+    /** Returns whether another tick is needed. */
+    boolean onTick() {
+        while (!probes.isEmpty() && isFinished(probes.element())) {
+            Probe probe = probes.remove();
+            probe.callback().accept(describeMembers(probe.index()));
+        }
+        return !probes.isEmpty();
+    }
+
+    private boolean isFinished(Probe probe) {
+        return host.getNowMs() >= probe.deadlineMs()
+                || group.log.memberships.getNodes().stream()
+                        .allMatch(node -> getDurableIndex(node) >= probe.index() || !host.peers.isAlive(node));
+    }
+
+    private GroupHealth describeMembers(long requiredIndex) {
+        GroupHealth.Builder health = GroupHealth.newBuilder().setGroup(group.id).setTerm(group.getTerm());
+        for (int node : group.log.memberships.getNodes()) {
+            health.addMembers(MemberHealth.newBuilder()
+                    .setNode(node)
+                    .setVoter(group.getVoters().contains(node))
+                    .setState(getState(node, requiredIndex)));
+        }
+        return health.build();
+    }
+
+    private ReplicaState getState(int node, long requiredIndex) {
+        Replicator replicator = leader.getReplicator(node);
+        if (!host.peers.isAlive(node)) {
+            return ReplicaState.REPLICA_STATE_UNREACHABLE;
+        } else if (host.peers.isDiskHung(node)) {
+            return ReplicaState.REPLICA_STATE_DISK_HUNG;
+        } else if (host.peers.declinesLeadership(node)) {
+            return ReplicaState.REPLICA_STATE_SHUTTING_DOWN;
+        } else if (host.peers.isDiskNearlyFull(node)) {
+            return ReplicaState.REPLICA_STATE_DISK_FULL;
+        } else if (group.snapshotSender.isSendingTo(node)) {
+            return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
+        } else if (replicator != null && !replicator.isRecoveryComplete()) {
+            return ReplicaState.REPLICA_STATE_RECOVERING;
+        } else if (!leader.isResponsive(node)) {
+            return ReplicaState.REPLICA_STATE_UNREACHABLE;
+        }
+        boolean isCurrent = requiredIndex > 0
+                ? getDurableIndex(node) >= requiredIndex
+                : replicator == null || replicator.isCaughtUp();
+        return isCurrent ? ReplicaState.REPLICA_STATE_USABLE : ReplicaState.REPLICA_STATE_LAGGING;
+    }
+
+    private long getDurableIndex(int node) {
+        Replicator replicator = leader.getReplicator(node);
+        return replicator == null ? group.log.getDurableIndex() : replicator.getCountedIndex();
+    }
+}
