@@ -1,6 +1,8 @@
 package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminReply;
@@ -53,11 +55,20 @@ public final class ClusterClient implements Endpoint {
 
     /**
      * Reads or writes one key, applying a write at most once. Concurrent operations may take effect in any order, except
-     * unconditional SETs of one key, which take effect in the order of the calls.
+     * unconditional SETs of one key, which take effect in the order of the calls. A write that has timed out or was
+     * cancelled never takes effect after a write of its key that begins later, from any client.
+     *
+     * @return cancels the operation: no further attempt is sent, and {@code callback} still runs
      */
-    public void execute(
+    public Cancellable execute(
             OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
-        operations.execute(kind, key, value, timeoutMs, callback);
+        return operations.execute(kind, key, value, 0, timeoutMs, callback);
+    }
+
+    /** As a GET, but the result is {@link DataResult#NO_REPLY_SPACE} unless the value fits {@code maxValueBytes}. */
+    public Cancellable readValue(ByteString key, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
+        int limitBytes = maxValueBytes < Limits.MAX_VALUE_BYTES ? maxValueBytes : 0;
+        return operations.execute(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, limitBytes, timeoutMs, callback);
     }
 
     /**

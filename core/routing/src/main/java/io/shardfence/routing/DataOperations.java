@@ -9,6 +9,8 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.WriteId;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.routing.DataResult.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ final class DataOperations {
     private final LeaderCache leaders;
     private final PeerHealth health;
     private final RequestBatcher batcher;
+    private final WriteConfirmations confirmations;
     private final SendWindows windows = new SendWindows(this::startOperation);
     private final SetChains chains = new SetChains();
     private final long session;
@@ -61,6 +64,7 @@ final class DataOperations {
         this.leaders = leaders;
         this.health = health;
         this.batcher = new RequestBatcher(env);
+        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::isAwaited);
         this.session = env.random().nextLong();
     }
 
@@ -68,14 +72,15 @@ final class DataOperations {
         return pending.size() + windows.getQueuedCount();
     }
 
-    void execute(OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
+    Cancellable execute(OperationKind kind, ByteString key, ByteString value, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
         DataResult refusal = checkAdmission(key, value);
         if (refusal != null) {
             env.scheduler().defer(() -> callback.accept(refusal));
-            return;
+            return () -> {};
         }
         long nowMs = env.scheduler().getNowMs();
         PendingOperation operation = new PendingOperation(kind, key, value, nowMs, timeoutMs, callback);
+        operation.maxValueBytes = maxValueBytes;
         int node = leaders.getLeader(routes.getOwner(operation.position));
         if (windows.offerOperation(node, operation, chains.addOperation(operation))) {
             SetChains.onAccepted(operation);
@@ -85,10 +90,12 @@ final class DataOperations {
             chains.removeOperation(operation);
             env.scheduler().defer(() -> callback.accept(SHED_RESULT));
         }
+        return () -> cancelOperation(operation);
     }
 
     void onReply(int peer, DataReply reply) {
         health.recordReply(peer);
+        confirmations.onReply(peer, reply);
         long nowMs = env.scheduler().getNowMs();
         for (Result result : reply.getResultsList()) {
             if (result.getSession() != session) {
@@ -132,6 +139,23 @@ final class DataOperations {
         }
     }
 
+    /** The next sweep that finds the operation started finishes it. */
+    private void cancelOperation(PendingOperation operation) {
+        if (operation.mayBeApplied() && pending.containsKey(operation.sequence)) {
+            env.tracer().hitProbe(ClientProbe.WRITE_CANCELLED_IN_FLIGHT);
+        }
+        operation.cancelled = true;
+    }
+
+    private boolean isAwaited(WriteId write) {
+        PendingOperation operation = write.getSession() == session ? pending.get(write.getSequence()) : null;
+        boolean awaited = operation != null && operation.isAwaited(env.scheduler().getNowMs());
+        if (!awaited) {
+            env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
+        }
+        return awaited;
+    }
+
     private @Nullable DataResult checkAdmission(ByteString key, ByteString value) {
         if (key.size() > Limits.MAX_KEY_BYTES) {
             return DataResult.createFailure(
@@ -162,6 +186,9 @@ final class DataOperations {
     }
 
     private void sendAttempt(PendingOperation operation, long nowMs) {
+        if (!operation.isAwaited(nowMs)) {
+            return;
+        }
         int shard = routes.getOwner(operation.position);
         int node = leaders.getLeader(shard);
         if (node == LeaderCache.NO_NODE) {
@@ -205,6 +232,7 @@ final class DataOperations {
                         .setMapVersion(routes.getMapVersion())
                         .setFirstMapVersion(operation.firstMapVersion)
                         .setAmbiguous(operation.ambiguousAttemptCount > 0 || SetChains.hasSuccessor(operation))
+                        .setMaxValueBytes(operation.maxValueBytes)
                         .setChainStart(SetChains.getChainStart(operation))
                         .build());
     }
@@ -252,6 +280,14 @@ final class DataOperations {
                         MIN_SWEEP_INTERVAL_MS,
                         nowMs);
             }
+            case RESULT_CODE_UNCONFIRMED -> retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
+            case RESULT_CODE_NO_REPLY_SPACE -> {
+                if (operation.maxValueBytes > 0) {
+                    finishOperation(operation, DataResult.NO_REPLY_SPACE);
+                } else {
+                    retryOperation(operation, "has too many replies to send", MIN_SWEEP_INTERVAL_MS, nowMs);
+                }
+            }
             case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
             case RESULT_CODE_INVALID -> failOperation(operation, Status.INVALID, "refused the request as invalid");
             default -> {
@@ -266,6 +302,8 @@ final class DataOperations {
         String cause = result.getStorageCongested()
                 ? "refuses writes, because its leader's disk is nearly full or too slow"
                 : "has a full queue";
+        // The chunk may have moved, and a server past its limit refuses before it checks the owner.
+        routes.onOwnerUnavailable(operation.position);
         operation.overloadCount++;
         if (operation.overloadCount > MAX_OVERLOAD_RETRIES && !operation.mayBeApplied()) {
             failOperation(operation, Status.OVERLOADED, cause);
@@ -290,7 +328,7 @@ final class DataOperations {
         }
         operation.failureCause = cause;
         operation.dueMs = nowMs + Math.max(minDelayMs, Backoff.getDelayMs(operation.attempt));
-        if (operation.dueMs == nowMs && nowMs < operation.deadlineMs) {
+        if (operation.dueMs == nowMs) {
             sendAttempt(operation, nowMs);
         }
     }
@@ -309,13 +347,14 @@ final class DataOperations {
         boolean wasPaused = nowMs - scheduledMs > LOCAL_PAUSE_MS;
         List<PendingOperation> dueOperations = new ArrayList<>();
         for (PendingOperation operation : pending.values()) {
-            if (nowMs >= Math.min(operation.dueMs, operation.deadlineMs)) {
+            if (nowMs >= operation.dueMs || !operation.isAwaited(nowMs)) {
                 dueOperations.add(operation);
             }
         }
         for (PendingOperation operation : dueOperations) {
-            if (nowMs >= operation.deadlineMs) {
-                failOperation(operation, Status.UNAVAILABLE, operation.failureCause + " (timed out)");
+            if (!operation.isAwaited(nowMs)) {
+                String suffix = operation.cancelled ? " (cancelled)" : " (timed out)";
+                failOperation(operation, Status.UNAVAILABLE, operation.failureCause + suffix);
             } else if (!operation.isInFlight()) {
                 sendAttempt(operation, nowMs);
             } else if (!wasPaused) {

@@ -13,12 +13,19 @@ public record DataResult(Status status, ByteString value, String reason) {
         OK,
         /** No such row, or the condition of the SET did not hold. */
         NO_MATCH,
-        /** The write may have been applied, or may yet be. A read never ends with this status. */
+        /**
+         * The write may have been applied, or may yet be, but not after a write of its key that begins later. A read
+         * never ends with this status.
+         */
         UNKNOWN,
         UNAVAILABLE,
         OVERLOADED,
         INVALID
     }
+
+    /** The result of a read with a size limit, if a higher limit is needed. */
+    public static final DataResult NO_REPLY_SPACE =
+            createFailure(Status.OVERLOADED, "the value may exceed the space that was reserved for it");
 
     static DataResult createFailure(Status status, String reason) {
         return new DataResult(status, ByteString.EMPTY, reason);

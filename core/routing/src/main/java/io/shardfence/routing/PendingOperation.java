@@ -16,6 +16,11 @@ final class PendingOperation {
     final long deadlineMs;
     final Consumer<DataResult> callback;
 
+    /** For a GET; 0 means no limit. */
+    int maxValueBytes;
+
+    boolean cancelled;
+
     /** Assigned when the operation leaves its queue in {@link SendWindows}. */
     long sequence;
     /** The window in which the first attempt holds a slot. */
@@ -64,6 +69,11 @@ final class PendingOperation {
 
     int getByteCount() {
         return key.size() + value.size();
+    }
+
+    /** Returns whether the caller still waits, so that an attempt may be sent or confirmed. */
+    boolean isAwaited(long nowMs) {
+        return !cancelled && nowMs < deadlineMs;
     }
 
     boolean isInFlight() {

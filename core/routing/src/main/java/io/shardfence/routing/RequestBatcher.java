@@ -6,16 +6,20 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.WriteId;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
 /** Collects the operations of one event loop turn into one message per server. */
 final class RequestBatcher {
     private static final int MAX_BATCH_BYTES = 256 << 10;
-    private static final int MAX_BATCH_OPERATIONS = 1_024;
 
     private final Environment env;
     private final DeferredTask flushTask;
     private final Int2ObjectLinkedOpenHashMap<Batch> batches = new Int2ObjectLinkedOpenHashMap<>();
+
+    private final Int2LongLinkedOpenHashMap confirmedTimes = new Int2LongLinkedOpenHashMap();
 
     private static final class Batch {
         final DataRequest.Builder request = DataRequest.newBuilder();
@@ -28,14 +32,39 @@ final class RequestBatcher {
     }
 
     void addOperation(int node, Operation operation) {
-        Batch batch = batches.computeIfAbsent(node, ignored -> new Batch());
+        Batch batch = getBatch(node);
         batch.request.addOperations(operation);
         batch.byteCount += operation.getKey().size() + operation.getValue().size();
-        if (batch.byteCount >= MAX_BATCH_BYTES || batch.request.getOperationsCount() >= MAX_BATCH_OPERATIONS) {
+        if (batch.byteCount >= MAX_BATCH_BYTES || batch.request.getOperationsCount() >= Limits.MAX_BATCH_OPERATIONS) {
             sendBatch(node);
         } else {
             flushTask.request();
         }
+    }
+
+    /** Applies to later batches only: an operation in the present one may have been abandoned since it was added. */
+    void setConfirmedTime(int node, long time) {
+        confirmedTimes.put(node, time);
+    }
+
+    void addConfirmation(int node, WriteId write) {
+        DataRequest.Builder request = getBatch(node).request;
+        if (request.getConfirmedTime() != confirmedTimes.get(node)
+                || request.getConfirmedWritesCount() >= Limits.MAX_BATCH_OPERATIONS) {
+            sendBatch(node);
+        }
+        getBatch(node).request.addConfirmedWrites(write);
+        flushTask.request();
+    }
+
+    private Batch getBatch(int node) {
+        Batch batch = batches.get(node);
+        if (batch == null) {
+            batch = new Batch();
+            batch.request.setConfirmedTime(confirmedTimes.get(node));
+            batches.put(node, batch);
+        }
+        return batch;
     }
 
     private void flushBatches() {

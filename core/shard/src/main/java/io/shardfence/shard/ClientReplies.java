@@ -18,16 +18,36 @@ final class ClientReplies {
     private static final int MAX_REPLY_BYTES = 1 << 20;
     private static final int RESULT_OVERHEAD_BYTES = 32;
 
+    private static final int MAX_RESULT_CODE = ResultCode.getDescriptor().getValues().stream().mapToInt(value -> value.getNumber()).max().orElseThrow();
+
     private final Network network;
     private final DeferredTask flush;
     private final Int2ObjectLinkedOpenHashMap<Batch> batches = new Int2ObjectLinkedOpenHashMap<>();
-    private final long[] resultCounts = new long[ResultCode.values().length];
+    private final long[] resultCounts = new long[MAX_RESULT_CODE + 1];
+    private final LogicalClock clock;
+    private final LateWriteGuard writeGuard;
+    private final ReadScheduler readScheduler;
     private int pendingCount;
     private long pendingBytes;
 
     ClientReplies(Environment env) {
         network = env.network();
         flush = new DeferredTask(env.scheduler(), this::sendAll);
+        clock = new LogicalClock(env.random());
+        writeGuard = new LateWriteGuard(this, env.tracer());
+        readScheduler = new ReadScheduler(env);
+    }
+
+    LogicalClock getClock() {
+        return clock;
+    }
+
+    LateWriteGuard getWriteGuard() {
+        return writeGuard;
+    }
+
+    ReadScheduler getReadScheduler() {
+        return readScheduler;
     }
 
     /** Counts the operation until it is answered, and returns whether the server is still within its limits. */
@@ -38,16 +58,14 @@ final class ClientReplies {
     }
 
     void sendResult(PendingOperation pending, Result.Builder result) {
+        Operation operation = pending.operation();
+        if (operation.getMaxValueBytes() > 0 && result.getValue().size() > operation.getMaxValueBytes()) {
+            result.clearValue().setCode(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
+        }
         resultCounts[result.getCodeValue()]++;
         pendingCount--;
         pendingBytes -= pending.getByteCount();
-        Batch batch = batches.get(pending.peer());
-        if (batch == null) {
-            batch = new Batch();
-            batches.put(pending.peer(), batch);
-            flush.request();
-        }
-        Operation operation = pending.operation();
+        Batch batch = getBatch(pending.peer());
         batch.reply.addResults(result.setSession(operation.getSession())
                 .setSequence(operation.getSequence())
                 .setAttempt(operation.getAttempt()));
@@ -55,6 +73,10 @@ final class ClientReplies {
         if (batch.byteCount >= MAX_REPLY_BYTES) {
             sendDataReply(pending.peer(), batches.remove(pending.peer()));
         }
+    }
+
+    void requestConfirmation(PendingOperation pending) {
+        getBatch(pending.peer()).reply.addUnconfirmedWrites(pending.getId());
     }
 
     int getPendingCount() {
@@ -65,6 +87,11 @@ final class ClientReplies {
         return resultCounts[code.getNumber()];
     }
 
+    private Batch getBatch(int peer) {
+        flush.request();
+        return batches.computeIfAbsent(peer, unused -> new Batch());
+    }
+
     private void sendAll() {
         while (!batches.isEmpty()) {
             sendDataReply(batches.firstIntKey(), batches.removeFirst());
@@ -72,6 +99,7 @@ final class ClientReplies {
     }
 
     private void sendDataReply(int peer, Batch batch) {
+        batch.reply.setLogicalTime(clock.advanceTime());
         network.send(
                 peer, Lane.DATA, Envelope.newBuilder().setDataReply(batch.reply).build());
     }

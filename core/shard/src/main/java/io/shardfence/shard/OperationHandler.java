@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
@@ -25,6 +26,7 @@ final class OperationHandler {
     private static final int MAX_WAITING_COUNT = 8_192;
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int WRITE_OVERHEAD_BYTES = 48;
+    private static final int READ_OVERHEAD_BYTES = 1 << 10;
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
     private final ServerContext server;
@@ -36,6 +38,8 @@ final class OperationHandler {
     private List<PendingOperation> reads = new ArrayList<>();
     private List<PendingOperation> writes = new ArrayList<>();
     private int writeBytes;
+    private long guardedTerm;
+    private long termStartTime;
 
     OperationHandler(ServerContext server, ShardState state, Replica replica, Proposals proposals) {
         this.server = server;
@@ -54,7 +58,10 @@ final class OperationHandler {
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Limits.MAX_VALUE_BYTES) {
             sendResult(pending, ResultCode.RESULT_CODE_INVALID);
-        } else if (!pending.isRead() && replica.isLeader() && isOverloaded()) {
+        } else if (!pending.isRead()
+                && replica.isLeader()
+                && isOverloaded()
+                && state.getAccess(locateRow(pending).chunk()) != Access.REDIRECT) {
             server.replies()
                     .sendResult(
                             pending,
@@ -93,16 +100,35 @@ final class OperationHandler {
                 sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
             }
         } else if (checkAccess(pending, locateRow(pending))) {
-            flush.request();
             if (pending.isRead()) {
+                flush.request();
                 reads.add(pending);
             } else {
-                writes.add(pending);
-                writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
-                if (writeBytes >= MAX_ENTRY_BYTES) {
-                    proposeWrites();
-                }
+                guardWrite(pending);
             }
+        }
+    }
+
+    /** Writes must enter the log in the order in which they pass the guard, and in the same term. */
+    private void guardWrite(PendingOperation pending) {
+        long term = replica.getTerm();
+        if (term != guardedTerm) {
+            guardedTerm = term;
+            termStartTime = server.replies().getClock().advanceTime();
+        }
+        server.replies().getWriteGuard().admitWrite(pending, termStartTime, passed -> addWrite(passed, term));
+    }
+
+    private void addWrite(PendingOperation pending, long term) {
+        if (!replica.isLeader() || replica.getTerm() != term) {
+            sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
+            return;
+        }
+        flush.request();
+        writes.add(pending);
+        writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
+        if (writeBytes >= MAX_ENTRY_BYTES) {
+            proposeWrites();
         }
     }
 
@@ -149,10 +175,19 @@ final class OperationHandler {
         List<PendingOperation> batch = reads;
         reads = new ArrayList<>();
         replica.confirmRead(confirmed -> batch.forEach(
-                confirmed ? this::readRow : pending -> sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER)));
+                confirmed ? this::scheduleRead : pending -> sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER)));
+    }
+
+    private void scheduleRead(PendingOperation pending) {
+        server.replies().getReadScheduler().scheduleRead(pending.peer(), Lane.DATA, () -> readRow(pending),
+                () -> sendResult(pending, ResultCode.RESULT_CODE_NO_REPLY_SPACE));
     }
 
     private void readRow(PendingOperation pending) {
+        if (!replica.isLeader()) {
+            sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
+            return;
+        }
         RowAddress row = locateRow(pending);
         if (!checkAccess(pending, row)) {
             server.env().tracer().hitProbe(ShardProbe.READ_BLOCKED_AFTER_READ_INDEX);
@@ -163,6 +198,7 @@ final class OperationHandler {
             return;
         }
         byte[] value = state.readRow(row);
+        server.replies().getReadScheduler().recordReadBytes(READ_OVERHEAD_BYTES + (value == null ? 0 : value.length));
         Result.Builder result =
                 createResult(value == null ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK);
         if (value != null && pending.operation().getKind() == OperationKind.OPERATION_KIND_GET) {

@@ -2,9 +2,14 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.WriteId;
 
-/** A read or write that has arrived from {@code peer} and has not been answered. */
-record PendingOperation(int peer, Operation operation, long arrivalMs) {
+/** A read or write that has arrived from {@code peer} and has not been answered, with its request's confirmed time. */
+record PendingOperation(int peer, Operation operation, long arrivalMs, long confirmedTime) {
+    WriteId getId() {
+        return WriteId.newBuilder().setSession(operation.getSession()).setSequence(operation.getSequence()).build();
+    }
+
     boolean isRead() {
         return operation.getKind() == OperationKind.OPERATION_KIND_GET
                 || operation.getKind() == OperationKind.OPERATION_KIND_EXISTS;

@@ -45,17 +45,21 @@ final class QueryHandler {
     static void sendReply(ServerContext server, int peer, ShardQuery query, ShardQueryReply.Builder reply) {
         server.send(
                 peer,
-                query.hasReadSnapshot() ? Lane.BULK : Lane.DATA,
+getLane(query),
                 Envelope.newBuilder().setShardQueryReply(reply.setRequestId(query.getRequestId())));
+    }
+
+    private static Lane getLane(ShardQuery query) {
+        return query.hasReadSnapshot() ? Lane.BULK : Lane.DATA;
     }
 
     void handleQuery(int peer, ShardQuery query) {
         Consumer<ShardQueryReply.Builder> respond = reply -> sendReply(server, peer, query, reply);
         switch (query.getQueryCase()) {
-            case LIST_CHUNKS -> readLinearizably(this::listChunks, respond);
-            case OPEN_SNAPSHOT -> readRows(query, () -> listChunks().setSnapshotId(snapshots.openSnapshot()), respond);
-            case SCAN_KEYS -> readRows(query, () -> scanKeys(query.getScanKeys()), respond);
-            case READ_SNAPSHOT -> respond.accept(readSnapshot(query.getReadSnapshot()));
+            case LIST_CHUNKS -> readLinearizably(peer, query, this::listChunks);
+            case OPEN_SNAPSHOT -> readRows(peer, query, () -> listChunks().setSnapshotId(snapshots.openSnapshot()));
+            case SCAN_KEYS -> readRows(peer, query, () -> scanKeys(query.getScanKeys()));
+            case READ_SNAPSHOT -> scheduleRead(peer, query, () -> readSnapshot(query.getReadSnapshot()));
             case CLOSE_SNAPSHOT -> {
                 snapshots.close(query.getCloseSnapshot().getSnapshotId());
                 respond.accept(createReply(ResultCode.RESULT_CODE_OK));
@@ -65,28 +69,37 @@ final class QueryHandler {
     }
 
     private void readRows(
-            ShardQuery query, Supplier<ShardQueryReply.Builder> read, Consumer<ShardQueryReply.Builder> respond) {
-        readLinearizably(
+int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
+        readLinearizably(peer, query,
                 () -> state.isCurrentRestoreToken(query.getRestoreToken())
                         ? read.get()
-                        : createReply(ResultCode.RESULT_CODE_RESTORE_FENCE),
-                respond);
+                        : createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
     }
 
-    private void readLinearizably(Supplier<ShardQueryReply.Builder> read, Consumer<ShardQueryReply.Builder> respond) {
+    private void readLinearizably(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
         if (unconfirmedCount == MAX_UNCONFIRMED_COUNT) {
-            respond.accept(createReply(ResultCode.RESULT_CODE_OVERLOADED));
+            sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_OVERLOADED));
             return;
         }
         unconfirmedCount++;
         replica.confirmRead(confirmed -> {
             unconfirmedCount--;
-            if (!confirmed) {
-                respond.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader()));
-            } else {
-                respond.accept(state.isInitialized() ? read.get() : createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
-            }
+            scheduleRead(peer, query, () -> {
+                if (!confirmed || !replica.isLeader()) {
+                    return createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader());
+                }
+                return state.isInitialized() ? read.get() : createReply(ResultCode.RESULT_CODE_UNAVAILABLE);
+            });
         });
+    }
+
+    /** A query counts as a full page, whatever it returns. */
+    private void scheduleRead(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
+        ReadScheduler scheduler = server.replies().getReadScheduler();
+        scheduler.scheduleRead(peer, getLane(query), () -> {
+            scheduler.recordReadBytes(server.rules().getMaxPageBytes());
+            sendReply(server, peer, query, read.get());
+        }, () -> sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_NO_REPLY_SPACE)));
     }
 
     private ShardQueryReply.Builder listChunks() {

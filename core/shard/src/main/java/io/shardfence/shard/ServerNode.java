@@ -141,8 +141,9 @@ public final class ServerNode implements Endpoint {
     private void onDataRequest(int peer, DataRequest request) {
         long nowMs = server.getNowMs();
         server.copyScheduler().onUserOperations(request.getOperationsCount());
+        server.replies().getWriteGuard().confirmWrites(request.getConfirmedWritesList(), request.getConfirmedTime());
         for (Operation operation : request.getOperationsList()) {
-            PendingOperation pending = new PendingOperation(peer, operation, nowMs);
+            PendingOperation pending = new PendingOperation(peer, operation, nowMs, request.getConfirmedTime());
             boolean admitted = server.replies().admitOperation(pending);
             ShardReplica shard = shards.find(operation.getShard());
             if (admitted && shard != null) {
@@ -241,6 +242,7 @@ public final class ServerNode implements Endpoint {
     private void runTick() {
         long nowMs = server.getNowMs();
         shards.getAll().forEach(shard -> shard.onTick(nowMs));
+        server.replies().getWriteGuard().onTick(nowMs);
         server.copyScheduler().sendBatches();
     }
 

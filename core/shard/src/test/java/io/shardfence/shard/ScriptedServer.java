@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.shard.state.GarbageCollector;
@@ -45,6 +46,13 @@ final class ScriptedServer {
                 new ClientReplies(env),
                 new CopyScheduler(env.scheduler(), ShardRules.DEFAULT.getMaxPageBytes()),
                 new GarbageCollector(scheduler));
+    }
+
+    /** Sends {@code operation} from {@link #PEER}, which confirms it at once. */
+    void sendOperation(ShardReplica shard, Operation operation) {
+        PendingOperation pending = new PendingOperation(PEER, operation, scheduler.getNowMs(), 0);
+        shard.onOperation(pending);
+        context.replies().getWriteGuard().confirmWrites(List.of(pending.getId()), context.replies().getClock().advanceTime());
     }
 
     /** Waits for a message that matches {@code filter}, and removes and returns the oldest one. */

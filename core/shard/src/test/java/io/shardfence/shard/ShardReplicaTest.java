@@ -100,7 +100,7 @@ class ShardReplicaTest {
                 .setKey(ByteString.copyFromUtf8("key"))
                 .setValue(ByteString.copyFrom(new byte[1 << 20]))
                 .build();
-        shard.onOperation(new PendingOperation(ScriptedServer.PEER, write, server.scheduler.getNowMs()));
+        server.sendOperation(shard, write);
         server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 1_000);
         shard.onDirective(createDirective(2).build());
         replica.commitProposals(shard);
@@ -144,7 +144,7 @@ class ShardReplicaTest {
                 .setKind(kind)
                 .setKey(ByteString.copyFromUtf8("key"))
                 .build();
-        shard.onOperation(new PendingOperation(ScriptedServer.PEER, operation, server.scheduler.getNowMs()));
+        server.sendOperation(shard, operation);
     }
 
     private void completeRead(boolean confirmed) {
@@ -158,7 +158,7 @@ class ShardReplicaTest {
     }
 
     private ResultCode takeResultCode() {
-        return server.takeMessage(Envelope::hasDataReply)
+        return server.takeMessage(message -> message.getDataReply().getResultsCount() > 0)
                 .getDataReply()
                 .getResults(0)
                 .getCode();

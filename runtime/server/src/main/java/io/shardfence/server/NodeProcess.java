@@ -158,7 +158,7 @@ public final class NodeProcess {
         ListenerSecurity security = context.security();
         RespServer server = context.runtime()
                 .callOnEventLoop(
-                        () -> new RespServer(context.client(), security == null ? null : security.respPassword()));
+                        () -> new RespServer(context.runtime().getEventLoop(), context.client(), security == null ? null : security.respPassword()));
         Channel serverChannel = context.bind(context.node().respPort(), server::acceptConnection);
         return onDrained -> {
             serverChannel.close();

@@ -59,6 +59,10 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         return environment;
     }
 
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
     /** Every endpoint receives every message, in the order in which the endpoints were added. */
     public void addEndpoint(Endpoint endpoint) {
         if (eventLoop.inEventLoop()) {

@@ -12,6 +12,11 @@ public interface Network {
     /** Queues {@code message}, connecting if needed. It is dropped if the peer is unreachable or its queue is full. */
     void send(int peer, Lane lane, Envelope message);
 
+    /** Returns false while earlier replies to {@code peer} fill its queue, so that a large one should wait. */
+    default boolean canSendReply(int peer, Lane lane) {
+        return true;
+    }
+
     /** Replaces the addresses of the nodes. */
     void setNodes(List<NodeInfo> nodes);
 }

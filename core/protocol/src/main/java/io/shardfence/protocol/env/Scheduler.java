@@ -8,7 +8,7 @@ public interface Scheduler {
     /** Returns the wall clock, which may be skewed and may step in either direction. */
     long getWallTimeUs();
 
-    /** Runs {@code task} once, after at least {@code delayMs}. */
+    /** Runs {@code task} once, after at least {@code delayMs}. If a deferred task calls this, input is polled first. */
     Cancellable schedule(long delayMs, Runnable task);
 
     /** Runs {@code task} after the input that is ready now has been handled, so that it can batch the results. */

@@ -6,6 +6,8 @@ import io.shardfence.routing.DataResult;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import java.util.function.Consumer;
 
 /** Runs one connection's operations concurrently, up to a limit, so that those on one key take effect in order. */
@@ -16,16 +18,24 @@ final class OperationWindow {
     /** A read's size is unknown until it returns, so it reserves the size of recent values, and at least this. */
     private static final int MIN_READ_RESERVATION_BYTES = 32 << 10;
 
+    private static final DataResult CANCELLED_RESULT = new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY,
+        "the write was not applied, because its client closed the connection before the reply");
+
+    private final Executor executor;
     private final Keyspace keyspace;
     private final Runnable onProgress;
     /** The keys that have an unfinished operation. */
     private final Map<ByteString, KeyQueue> keyQueues = new HashMap<>();
 
+    private final Map<QueuedOperation, Cancellable> runningWrites = new HashMap<>();
+
+    private boolean writesCancelled;
     private int operationCount;
     private int reservedBytes;
     private int recentValueBytes;
 
-    OperationWindow(Keyspace keyspace, Runnable onProgress) {
+    OperationWindow(Executor executor, Keyspace keyspace, Runnable onProgress) {
+        this.executor = executor;
         this.keyspace = keyspace;
         this.onProgress = onProgress;
     }
@@ -51,6 +61,22 @@ final class OperationWindow {
         queue.startOperations();
     }
 
+    /** Lets no write of this connection, present or future, make another attempt. */
+    void cancelWrites() {
+        writesCancelled = true;
+        runningWrites.values().forEach(Cancellable::cancel);
+    }
+
+    private void startOperation(QueuedOperation operation) {
+        if (!operation.isWrite()) {
+            keyspace.execute(operation.kind, operation.queue.key, operation.value, operation);
+        } else if (writesCancelled) {
+            executor.execute(() -> operation.accept(CANCELLED_RESULT));
+        } else {
+            runningWrites.put(operation, keyspace.execute(operation.kind, operation.queue.key, operation.value, operation));
+        }
+    }
+
     /** Runs one operation at a time, or any number of unconditional SETs, which the keyspace itself keeps in order. */
     private final class KeyQueue {
         private final ByteString key;
@@ -68,7 +94,7 @@ final class OperationWindow {
                 QueuedOperation operation = waiting.remove();
                 runningCount++;
                 runningSets = operation.isSet();
-                keyspace.execute(operation.kind, key, operation.value, operation);
+                startOperation(operation);
             }
         }
 
@@ -98,6 +124,10 @@ final class OperationWindow {
                     : queue.key.size() + value.size();
         }
 
+        boolean isWrite() {
+            return kind != OperationKind.OPERATION_KIND_GET && kind != OperationKind.OPERATION_KIND_EXISTS;
+        }
+
         boolean isSet() {
             return kind == OperationKind.OPERATION_KIND_SET;
         }
@@ -105,6 +135,7 @@ final class OperationWindow {
         @Override
         public void accept(DataResult result) {
             operationCount--;
+            runningWrites.remove(this);
             reservedBytes -= reservationBytes;
             recentValueBytes = Math.max(result.value().size(), recentValueBytes - recentValueBytes / 16);
             queue.onOperationFinished();

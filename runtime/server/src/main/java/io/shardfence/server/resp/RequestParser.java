@@ -34,6 +34,10 @@ final class RequestParser {
     private long commandBytes;
     private boolean skipping;
 
+    boolean isBetweenCommands() {
+        return missingArgumentCount == 0;
+    }
+
     /** Consumes what it can of {@code input}, and returns the next request or null if more bytes are needed. */
     @Nullable
     Request parseRequest(ByteBuf input, boolean authenticated) {

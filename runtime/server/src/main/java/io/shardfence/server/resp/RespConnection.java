@@ -29,10 +29,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final RequestParser parser = new RequestParser();
     private final OperationWindow window;
     private final ReplyQueue replies;
+    private final InputHistory history;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable StartingCommand startingCommand;
     private boolean advanceRequested;
-    private int newOperationCount;
+    private boolean hasNewInput;
     private boolean readDelayed;
     private boolean inputEnded;
     /** No further command is parsed, and the channel closes once the replies are sent. */
@@ -40,11 +41,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
-    RespConnection(Channel channel, Keyspace keyspace, Handshake handshake, ReplyQueue.Usage serverUsage) {
+    RespConnection(Channel channel, Keyspace keyspace, Handshake handshake, ReplyQueue.Usage serverUsage, LoopMonitor monitor) {
+        this.history = new InputHistory(monitor);
         this.channel = channel;
         this.handshake = handshake;
         this.dispatcher = new CommandDispatcher(keyspace, handshake);
-        this.window = new OperationWindow(keyspace, this::requestAdvance);
+        this.window = new OperationWindow(channel.eventLoop(), keyspace, this::requestAdvance);
         this.replies = new ReplyQueue(channel, serverUsage, this::requestAdvance);
     }
 
@@ -66,30 +68,22 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Commands start only after the poll, because the same poll may show that their client has closed. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        history.recordInput(replies.isEmpty() && !input.isReadable() && parser.isBetweenCommands());
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
-        int previousCount = window.getOperationCount();
-        startCommands();
-        newOperationCount += window.getOperationCount() - previousCount;
-    }
-
-    /** Reading a deep pipeline command by command would cost a wake-up and a message to a shard for each command. */
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        int depth = window.getOperationCount();
-        if (!readDelayed && depth >= MIN_DELAYED_DEPTH && newOperationCount > 0 && newOperationCount <= depth / 4) {
-            readDelayed = true;
-            startCommands();
-            var unused = context.executor().schedule(this::resumeReading, READ_DELAY_US, TimeUnit.MICROSECONDS);
-        }
-        newOperationCount = 0;
+        hasNewInput = true;
+        requestAdvance();
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            if (!history.isBatch()) {
+                window.cancelWrites();
+            }
             requestAdvance();
         }
     }
@@ -97,7 +91,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closing = true;
-        startCommands();
+        window.cancelWrites();
         requestAdvance();
     }
 
@@ -132,6 +126,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startCommands() {
+        int previousDepth = window.getOperationCount();
         boolean needsInput = false;
         while (advanceStartingCommand() && !closing && window.hasCapacity() && replies.hasCapacity()) {
             Request request = parser.parseRequest(input, handshake.isAuthenticated());
@@ -143,6 +138,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             Execution execution = createExecution(request);
             startingCommand = new StartingCommand(execution, replies.reserveSlot(handshake.getProtocol()));
         }
+        if (hasNewInput) {
+            hasNewInput = false;
+            delayReading(window.getOperationCount() - previousDepth);
+        }
         if (closing || !input.isReadable()) {
             input.release();
             input = Unpooled.EMPTY_BUFFER;
@@ -153,6 +152,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         if (!inputEnded) {
             // A closing connection reads and discards, because unread input would turn the close into a reset.
             channel.config().setAutoRead(closing || (!readDelayed && (needsInput || !input.isReadable())));
+        }
+    }
+
+    /** Reading a deep pipeline command by command would cost a wake-up and a message to a shard for each command. */
+    private void delayReading(int newOperationCount) {
+        int depth = window.getOperationCount();
+        if (!readDelayed && depth >= MIN_DELAYED_DEPTH && newOperationCount > 0 && newOperationCount <= depth / 4) {
+            readDelayed = true;
+            var unused = channel.eventLoop().schedule(this::resumeReading, READ_DELAY_US, TimeUnit.MICROSECONDS);
         }
     }
 
@@ -184,6 +192,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void closeChannel() {
+        window.cancelWrites();
         var unused = channel.close();
     }
 }

@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.util.concurrent.EventExecutor;
 import io.shardfence.routing.ClusterClient;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class RespServer {
     static final int MAX_CONNECTION_COUNT = 10_000;
 
+    private final LoopMonitor monitor;
     private final Keyspace keyspace;
     private final @Nullable String password;
     private final ReplyQueue.Usage usage = new ReplyQueue.Usage();
@@ -20,14 +22,15 @@ public final class RespServer {
     private long nextConnectionId = 1;
     private @Nullable Runnable onDrained;
 
-    RespServer(Keyspace keyspace, @Nullable String password) {
+    RespServer(EventExecutor executor, Keyspace keyspace, @Nullable String password) {
+        this.monitor = new LoopMonitor(executor);
         this.keyspace = keyspace;
         this.password = password;
     }
 
     /** {@code password} is null if clients need no AUTH. */
-    public RespServer(ClusterClient client, @Nullable String password) {
-        this(Keyspace.create(client), password);
+    public RespServer(EventExecutor executor, ClusterClient client, @Nullable String password) {
+        this(executor, Keyspace.create(client), password);
     }
 
     /** Serves {@code channel}, which must run on the client's event loop. */
@@ -40,7 +43,7 @@ public final class RespServer {
             return;
         }
         RespConnection connection =
-                new RespConnection(channel, keyspace, new Handshake(password, nextConnectionId++), usage);
+                new RespConnection(channel, keyspace, new Handshake(password, nextConnectionId++), usage, monitor);
         connections.add(connection);
         channel.pipeline().addLast(connection);
         var unused = channel.closeFuture().addListener(closed -> {

@@ -2,6 +2,7 @@ package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
@@ -26,6 +27,7 @@ final class FakeKeyspace implements Keyspace {
 
     final TreeMap<RowCursor, ByteString> rows = new TreeMap<>(ROW_ORDER);
     final Map<String, Status> failingKeys = new HashMap<>();
+    int cancelledCount;
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
     private final Random random;
@@ -36,9 +38,10 @@ final class FakeKeyspace implements Keyspace {
     }
 
     @Override
-    public void execute(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
+    public Cancellable execute(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
         long sequence = ++lastSequence;
         pending.add(() -> callback.accept(applyOperation(kind, key, value, sequence)));
+        return () -> cancelledCount++;
     }
 
     @Override

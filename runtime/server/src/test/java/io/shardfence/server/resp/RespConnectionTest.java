@@ -153,6 +153,51 @@ class RespConnectionTest {
     }
 
     @Test
+    void closeCancelsTheRunningWriteAndThoseBehindIt() {
+        connection.sendBytes("DEL a\nSET a 1\n");
+
+        connection.channel.close().syncUninterruptibly();
+        connection.readReplies();
+
+        assertThat(connection.keyspace.cancelledCount).isEqualTo(1);
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    @Test
+    void clientThatWaitedBeforeItsInputEndedHasGivenUp() {
+        connection.sendBytes("DEL a\nSET a 1\n");
+        for (int tick = 0; tick < InputHistory.MIN_WAIT_TICK_COUNT; tick++) {
+            connection.channel.advanceTimeBy(LoopMonitor.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            connection.channel.runPendingTasks();
+        }
+        connection.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+        assertThat(connection.keyspace.cancelledCount).isEqualTo(1);
+        assertThat(connection.readReplies()).contains("-UNAVAILABLE the write was not applied");
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    @Test
+    void writeThatAPausedRouterReadsWithTheEndOfInputDoesNotRun() {
+        connection.channel.advanceTimeBy(LoopMonitor.MIN_PAUSE_MS, TimeUnit.MILLISECONDS);
+        connection.channel.runPendingTasks();
+
+        connection.sendLastBytes("SET a 1\nGET a\n");
+
+        assertThat(connection.readReplies()).matches("-UNAVAILABLE [^\r]+\r\n\\$-1\r\n");
+    }
+
+    @Test
+    void writeThatAnInteractiveClientSendsWithTheEndOfInputDoesNotRun() {
+        connection.runCommand("PING");
+
+        connection.sendLastBytes("SET a 1\n");
+
+        assertThat(connection.readReplies()).startsWith("-UNAVAILABLE");
+        assertThat(connection.keyspace.rows).isEmpty();
+    }
+
+    @Test
     void drainWaitsForTheCommandsInFlight() {
         AtomicBoolean drained = new AtomicBoolean();
         connection.sendBytes("SET a 1\n");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 
 /** One connection to a RespServer, without a socket. A string holds one byte in each character. */
 final class TestConnection {
@@ -14,7 +15,8 @@ final class TestConnection {
 
     TestConnection(long seed, String password) {
         keyspace = new FakeKeyspace(seed);
-        server = new RespServer(keyspace, password);
+        channel.freezeTime();
+        server = new RespServer(channel.eventLoop(), keyspace, password);
         server.acceptConnection(channel);
     }
 
@@ -34,6 +36,12 @@ final class TestConnection {
         if (channel.isOpen()) {
             channel.writeInbound(Unpooled.copiedBuffer(bytes, ISO_8859_1));
         }
+    }
+
+    /** Delivers {@code bytes} and the end of the input in one poll. */
+    void sendLastBytes(String bytes) {
+        channel.pipeline().fireChannelRead(Unpooled.copiedBuffer(bytes, ISO_8859_1));
+        channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     }
 
     /** Completes every operation, and returns all the output. */

@@ -8,6 +8,7 @@ import io.shardfence.simulator.cluster.Trigger;
 import io.shardfence.simulator.fault.FaultKind;
 import io.shardfence.simulator.invariant.MembershipInvariant;
 import io.shardfence.simulator.workload.OperatorAction;
+import io.shardfence.simulator.workload.ResendingClient;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class Probes {
                         FaultKind.values(),
                         OperatorAction.values(),
                         Trigger.values(),
+ResendingClient.Probe.values(),
                         MembershipInvariant.Probe.values())
                 .flatMap(Arrays::stream)
                 .map(Probes::getName)

@@ -33,6 +33,8 @@ public final class DataWorkload {
     private final RandomGenerator random;
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final double triggerProbability;
+    private final int resendingKey;
+    private final ResendingClient resendingClient;
     private long meanIntervalUs;
     private boolean stopped;
 
@@ -51,6 +53,8 @@ public final class DataWorkload {
         for (int count = random.nextInt(1, 4); count > 0; count--) {
             clients.add(cluster.startClient());
         }
+        resendingKey = recorder.getKeys().getKeyCount() - 1;
+        resendingClient = new ResendingClient(cluster, recorder, resendingKey, meanIntervalUs);
         triggers.addListener((trigger, node, moveId) -> triggerBurst(moveId));
         runNextOperation();
     }
@@ -62,6 +66,7 @@ public final class DataWorkload {
     /** Starts no further operation. Those in flight go on. */
     public void stop() {
         stopped = true;
+        resendingClient.stop();
     }
 
     private void runNextOperation() {
@@ -99,7 +104,7 @@ public final class DataWorkload {
             // Odd keys are plain registers, whose every lost or repeated write is visible to a later read.
             OperationType type = Draws.pickOne(random, key % 2 == 1 ? REGISTER_TYPES : ALL_TYPES);
             recorder.executeOperation(
-                    client, type, key, Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000), result -> {});
+                    client, key == resendingKey ? OperationType.GET : type, key, Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000), result -> {});
         }
     }
 }

@@ -6,6 +6,7 @@ import io.shardfence.checker.CommandOutcome;
 import io.shardfence.checker.History;
 import io.shardfence.checker.OperationResult;
 import io.shardfence.checker.OperationType;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.OperationKind;
@@ -70,8 +71,13 @@ public final class Recorder {
         return List.copyOf(resolvedCommands);
     }
 
+    /** Returns the value that the next operation writes, if it is a SET. */
+    ByteString getNextValue() {
+        return KeySpace.encodeValue(lastId + 1);
+    }
+
     /** Runs one recorded read or write. */
-    public void executeOperation(
+    public Cancellable executeOperation(
             SimulatedClient client, OperationType type, int key, long timeoutMs, Consumer<DataResult> callback) {
         OperationKind kind = Observations.toOperationKind(type);
         long valueId = ++lastId;
@@ -80,7 +86,7 @@ public final class Recorder {
         if (type == OperationType.SET) {
             setOrder.onInvoke(client, key, index);
         }
-        client.client().execute(kind, KeySpace.encodeKey(key), value, timeoutMs, result -> {
+        return client.client().execute(kind, KeySpace.encodeKey(key), value, timeoutMs, result -> {
             if (result.status() == DataResult.Status.INVALID) {
                 throw new Violation("ValidRequest", type + " of key " + key + " was invalid: " + result.reason());
             }

@@ -1,0 +1,52 @@
+package io.shardfence.routing;
+
+import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.DataReply;
+import io.shardfence.protocol.wire.WriteId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Adopts the servers' logical times for {@code DataRequest.confirmed_time}, and confirms the writes that they ask for.
+ * It does both only after the next poll for input, which reveals every caller that had disconnected by that time.
+ */
+final class WriteConfirmations {
+    private final Scheduler scheduler;
+    private final RequestBatcher batcher;
+    private final Predicate<WriteId> isAwaited;
+    private final DeferredTask pollTask;
+    private List<ReceivedTime> receivedTimes = new ArrayList<>();
+
+    private record ReceivedTime(int node, long time, List<WriteId> unconfirmedWrites) {}
+
+    WriteConfirmations(Scheduler scheduler, RequestBatcher batcher, Predicate<WriteId> isAwaited) {
+        this.scheduler = scheduler;
+        this.batcher = batcher;
+        this.isAwaited = isAwaited;
+        this.pollTask = new DeferredTask(scheduler, this::awaitPoll);
+    }
+
+    void onReply(int node, DataReply reply) {
+        if (reply.getLogicalTime() != 0) {
+            receivedTimes.add(new ReceivedTime(node, reply.getLogicalTime(), reply.getUnconfirmedWritesList()));
+            pollTask.request();
+        }
+    }
+
+    private void awaitPoll() {
+        List<ReceivedTime> polledTimes = receivedTimes;
+        receivedTimes = new ArrayList<>();
+        scheduler.schedule(0, () -> polledTimes.forEach(this::adoptTime));
+    }
+
+    private void adoptTime(ReceivedTime received) {
+        batcher.setConfirmedTime(received.node(), received.time());
+        for (WriteId write : received.unconfirmedWrites()) {
+            if (isAwaited.test(write)) {
+                batcher.addConfirmation(received.node(), write);
+            }
+        }
+    }
+}

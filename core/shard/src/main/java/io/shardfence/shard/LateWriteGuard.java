@@ -1,0 +1,167 @@
+package io.shardfence.shard;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.Result;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.WriteId;
+import io.shardfence.shard.state.ShardProbe;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Keeps a write that its caller has abandoned from entering a log after that caller's next write of the key.
+ *
+ * <p>An attempt carries a logical time of this server at which its caller still waited for it. The next write begins
+ * later, so it arrives at a higher time. An attempt therefore passes only if no write of its key that arrived after that
+ * time has passed. Otherwise it waits until its sender confirms it with a newer time. See journal/abandoned-writes.md.
+ */
+final class LateWriteGuard {
+    /** Above the longest timeout of an attempt at a round trip of 2 s. */
+    private static final long MAX_WAIT_MS = 8_000;
+
+    private static final int MAX_BLOCKING_DOUBLINGS = 5;
+
+    private final ClientReplies replies;
+    private final Tracer tracer;
+    private final RecentWrites recentWrites = new RecentWrites();
+    /** In order of arrival, so that a distant sender is not overtaken for ever. ClientReplies limits their size. */
+    private final Map<ByteString, ArrayDeque<Attempt>> queues = new LinkedHashMap<>();
+
+    private final Map<WriteId, Attempt> unconfirmed = new LinkedHashMap<>();
+
+    private static final class Attempt {
+        final PendingOperation pending;
+        final long arrivalTime;
+        final long termStartTime;
+        final Consumer<PendingOperation> onPass;
+        long confirmedTime;
+        /** The ticks for which a confirmed attempt has waited behind this one. */
+        int blockingTickCount;
+
+        Attempt(PendingOperation pending, long arrivalTime, long termStartTime, Consumer<PendingOperation> onPass) {
+            this.pending = pending;
+            this.arrivalTime = arrivalTime;
+            this.termStartTime = termStartTime;
+            this.onPass = onPass;
+        }
+
+        WriteId getId() {
+return pending.getId();
+        }
+    }
+
+    LateWriteGuard(ClientReplies replies, Tracer tracer) {
+        this.replies = replies;
+        this.tracer = tracer;
+    }
+
+    /**
+     * Passes the write to {@code onPass}, now or later, or refuses it. The writes that earlier leaders passed arrived
+     * before the logical time {@code termStartTime}.
+     */
+    void admitWrite(PendingOperation pending, long termStartTime, Consumer<PendingOperation> onPass) {
+        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), termStartTime, onPass);
+        setConfirmedTime(attempt, pending.confirmedTime());
+        ByteString key = pending.operation().getKey();
+        if (!queues.containsKey(key) && canPass(attempt)) {
+            passAttempt(attempt);
+            return;
+        }
+        tracer.hitProbe(ShardProbe.WRITE_AWAITED_CONFIRMATION);
+        getQueue(key).add(attempt);
+        Attempt superseded = unconfirmed.put(attempt.getId(), attempt);
+        replies.requestConfirmation(pending);
+        if (superseded != null) {
+            ByteString supersededKey = superseded.pending.operation().getKey();
+            refuseAttempt(superseded);
+            advanceQueue(supersededKey);
+        }
+    }
+
+    void confirmWrites(List<WriteId> writes, long confirmedTime) {
+        for (WriteId write : writes) {
+            Attempt attempt = unconfirmed.get(write);
+            if (attempt != null) {
+                setConfirmedTime(attempt, confirmedTime);
+                if (isConfirmed(attempt)) {
+                    unconfirmed.remove(attempt.getId());
+                    advanceQueue(attempt.pending.operation().getKey());
+                }
+            }
+        }
+    }
+
+    /** Refuses the attempts whose confirmation is overdue. Each further attempt may delay the others twice as long. */
+    void onTick(long nowMs) {
+        for (ByteString key : List.copyOf(queues.keySet())) {
+            List<Attempt> overdue = new ArrayList<>();
+            boolean isBlocking = false;
+            for (var iterator = getQueue(key).descendingIterator(); iterator.hasNext(); ) {
+                Attempt attempt = iterator.next();
+                int doublings = Math.max(0, attempt.pending.operation().getAttempt() - 1);
+                if (isConfirmed(attempt)) {
+                    isBlocking = true;
+                } else if (nowMs - attempt.pending.arrivalMs() >= MAX_WAIT_MS
+                        || (isBlocking
+                                && attempt.blockingTickCount++ >= 1 << Math.min(MAX_BLOCKING_DOUBLINGS, doublings))) {
+                    iterator.remove();
+                    overdue.add(attempt);
+                }
+            }
+            overdue.forEach(this::sendRefusal);
+            advanceQueue(key);
+        }
+    }
+
+    private ArrayDeque<Attempt> getQueue(ByteString key) {
+        return queues.computeIfAbsent(key, unused -> new ArrayDeque<>(2));
+    }
+
+    private void setConfirmedTime(Attempt attempt, long time) {
+        if (replies.getClock().hasIssued(time)) {
+            attempt.confirmedTime = Math.max(attempt.confirmedTime, time);
+        }
+    }
+
+    private static boolean isConfirmed(Attempt attempt) {
+        return attempt.confirmedTime >= attempt.arrivalTime;
+    }
+
+    private boolean canPass(Attempt attempt) {
+        return attempt.confirmedTime >= attempt.termStartTime
+                && attempt.confirmedTime >= recentWrites.getConflictTime(attempt.pending.operation());
+    }
+
+    private void advanceQueue(ByteString key) {
+        ArrayDeque<Attempt> queue = queues.get(key);
+        // A confirmed attempt can pass: the writes of its key pass in order of arrival.
+        while (queue != null && !queue.isEmpty() && isConfirmed(queue.element())) {
+            passAttempt(queue.remove());
+        }
+        if (queue != null && queue.isEmpty()) {
+            queues.remove(key, queue);
+        }
+    }
+
+    private void passAttempt(Attempt attempt) {
+        recentWrites.addWrite(attempt.pending.operation(), attempt.arrivalTime);
+        attempt.onPass.accept(attempt.pending);
+    }
+
+    private void refuseAttempt(Attempt attempt) {
+getQueue(attempt.pending.operation().getKey()).remove(attempt);
+        sendRefusal(attempt);
+    }
+
+    private void sendRefusal(Attempt attempt) {
+        tracer.hitProbe(ShardProbe.UNCONFIRMED_WRITE_REFUSED);
+        unconfirmed.remove(attempt.getId(), attempt);
+        replies.sendResult(attempt.pending, Result.newBuilder().setCode(ResultCode.RESULT_CODE_UNCONFIRMED));
+    }
+}

@@ -1,0 +1,46 @@
+package io.shardfence.server.resp;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Measures the time during which the event loop has been polling, and detects the pauses in between. */
+final class LoopMonitor {
+    static final long TICK_INTERVAL_MS = 25;
+    /** Below the shortest default timeout of a stock client, which is Jedis's 2 s. */
+    static final long MIN_PAUSE_MS = 1_500;
+
+    /** Long enough to accept and read every connection that waited during a pause. */
+    private static final int RECOVERY_TICK_COUNT = 40;
+
+    private final EventExecutor executor;
+    private long tickCount;
+    private long lastTickNs;
+    private long recoveredTickCount;
+
+    LoopMonitor(EventExecutor executor) {
+        this.executor = executor;
+        lastTickNs = executor.ticker().nanoTime();
+        var unused = executor.scheduleWithFixedDelay(
+                this::runTick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** A pause of any length counts as one tick. */
+    long getTickCount() {
+        return tickCount;
+    }
+
+    /** Returns whether the input that is read now may have arrived during a pause of the process. */
+    boolean wasPaused() {
+        return tickCount < recoveredTickCount
+                || executor.ticker().nanoTime() - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS);
+    }
+
+    private void runTick() {
+        long nowNs = executor.ticker().nanoTime();
+        tickCount++;
+        if (nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS)) {
+            recoveredTickCount = tickCount + RECOVERY_TICK_COUNT;
+        }
+        lastTickNs = nowNs;
+    }
+}

@@ -1,0 +1,104 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_DELETE;
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.LinkProfile;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.DataResult;
+import io.shardfence.routing.DataResult.Status;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedClient;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A DELETE is held back in the network while its caller gives up and writes the key again. */
+class AbandonedWriteTest {
+    private static final ByteString KEY = ByteString.copyFromUtf8("row");
+    private static final ByteString VALUE = ByteString.copyFromUtf8("value");
+    private static final long TIMEOUT_MS = 10_000;
+
+    private final Simulation simulation =
+            new Simulation(1, ClusterShape.createStopped(3, 3, 16, 3, 8), RuleSet.PRODUCTION, 8);
+    private final SimulatedCluster cluster = simulation.getCluster();
+    private final FakeNetwork network = cluster.getNetwork();
+    private final SimulatedClient router = cluster.startClient();
+    private final SimulatedClient otherRouter = cluster.startClient();
+    private final List<Runnable> delayedDeliveries = new ArrayList<>();
+
+    AbandonedWriteTest() {
+        simulation.startCluster();
+        runOperation(router, OPERATION_KIND_SET, TIMEOUT_MS);
+        network.addFilter((sender, receiver, lane, message) -> {
+            boolean isDelete = message.getDataRequest().getOperationsList().stream()
+                    .anyMatch(operation -> operation.getKind() == OPERATION_KIND_DELETE);
+            return !(isDelete && delayedDeliveries.add(() -> network.injectMessage(sender, receiver, message, 0)));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeThatEndedUnknownDoesNotUndoTheNextOne(boolean changesRouter) {
+        // An older pending operation keeps the session's sequence floor below the DELETE.
+        router.client().execute(OPERATION_KIND_DELETE, ByteString.copyFromUtf8("other"), VALUE, TIMEOUT_MS, result -> {});
+        assertThat(runOperation(router, OPERATION_KIND_DELETE, 100).status()).isEqualTo(Status.UNKNOWN);
+
+        expectNextWriteToSurvive(changesRouter ? otherRouter : router);
+    }
+
+    @Test
+    void writeOfAKilledRouterDoesNotUndoTheNextOne() {
+        router.client().execute(OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, result -> {});
+        simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
+        router.process().crash();
+
+        expectNextWriteToSurvive(otherRouter);
+    }
+
+    @Test
+    void cancelledWriteIsNeitherRetriedNorConfirmed() {
+        List<DataResult> results = new ArrayList<>();
+        var operation = router.client().execute(OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, results::add);
+        simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
+        operation.cancel();
+
+        expectNextWriteToSurvive(otherRouter);
+        assertThat(delayedDeliveries).hasSize(1);
+        assertThat(results).extracting(DataResult::status).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void distantRouterWritesAKeyThatANearOneWritesConstantly() {
+        LinkProfile distant = LinkProfile.LAN.withDelayUs(100_000, 100_000);
+        cluster.getMembers().forEach(node -> {
+            network.setProfile(router.address(), node.getId(), distant);
+            network.setProfile(node.getId(), router.address(), distant);
+        });
+        List<DataResult> nearResults = new ArrayList<>();
+        simulation.getScheduler().repeat(1, () -> otherRouter.client().execute(OPERATION_KIND_SET, KEY, VALUE, TIMEOUT_MS, nearResults::add));
+
+        assertThat(runOperation(router, OPERATION_KIND_SET, TIMEOUT_MS).status()).isEqualTo(Status.OK);
+        assertThat(nearResults).isNotEmpty().noneMatch(DataResult::isFailure);
+    }
+
+    private void expectNextWriteToSurvive(SimulatedClient nextRouter) {
+        assertThat(runOperation(nextRouter, OPERATION_KIND_SET, TIMEOUT_MS).status()).isEqualTo(Status.OK);
+        delayedDeliveries.forEach(Runnable::run);
+        simulation.getScheduler().runFor(1_000);
+
+        assertThat(runOperation(nextRouter, OPERATION_KIND_GET, TIMEOUT_MS).value()).isEqualTo(VALUE);
+    }
+
+    private DataResult runOperation(SimulatedClient client, OperationKind kind, long timeoutMs) {
+        return simulation.awaitResult(callback -> client.client().execute(kind, KEY, VALUE, timeoutMs, callback));
+    }
+}
