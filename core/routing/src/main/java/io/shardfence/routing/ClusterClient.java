@@ -2,9 +2,9 @@ package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Envelope;
@@ -68,7 +68,8 @@ public final class ClusterClient implements Endpoint {
     /** As a GET, but the result is {@link DataResult#NO_REPLY_SPACE} unless the value fits {@code maxValueBytes}. */
     public Cancellable readValue(ByteString key, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
         int limitBytes = maxValueBytes < Limits.MAX_VALUE_BYTES ? maxValueBytes : 0;
-        return operations.execute(OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, limitBytes, timeoutMs, callback);
+        return operations.execute(
+                OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, limitBytes, timeoutMs, callback);
     }
 
     /**

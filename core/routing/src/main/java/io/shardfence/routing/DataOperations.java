@@ -3,6 +3,7 @@ package io.shardfence.routing;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Operation;
@@ -10,7 +11,6 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WriteId;
-import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.routing.DataResult.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -72,7 +72,13 @@ final class DataOperations {
         return pending.size() + windows.getQueuedCount();
     }
 
-    Cancellable execute(OperationKind kind, ByteString key, ByteString value, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
+    Cancellable execute(
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            int maxValueBytes,
+            long timeoutMs,
+            Consumer<DataResult> callback) {
         DataResult refusal = checkAdmission(key, value);
         if (refusal != null) {
             env.scheduler().defer(() -> callback.accept(refusal));
@@ -149,7 +155,8 @@ final class DataOperations {
 
     private boolean isAwaited(WriteId write) {
         PendingOperation operation = write.getSession() == session ? pending.get(write.getSequence()) : null;
-        boolean awaited = operation != null && operation.isAwaited(env.scheduler().getNowMs());
+        boolean awaited =
+                operation != null && operation.isAwaited(env.scheduler().getNowMs());
         if (!awaited) {
             env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
         }
@@ -280,7 +287,8 @@ final class DataOperations {
                         MIN_SWEEP_INTERVAL_MS,
                         nowMs);
             }
-            case RESULT_CODE_UNCONFIRMED -> retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
+            case RESULT_CODE_UNCONFIRMED ->
+                retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
             case RESULT_CODE_NO_REPLY_SPACE -> {
                 if (operation.maxValueBytes > 0) {
                     finishOperation(operation, DataResult.NO_REPLY_SPACE);

@@ -1,12 +1,12 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.WriteId;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;

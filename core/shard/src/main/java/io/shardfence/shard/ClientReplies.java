@@ -18,7 +18,10 @@ final class ClientReplies {
     private static final int MAX_REPLY_BYTES = 1 << 20;
     private static final int RESULT_OVERHEAD_BYTES = 32;
 
-    private static final int MAX_RESULT_CODE = ResultCode.getDescriptor().getValues().stream().mapToInt(value -> value.getNumber()).max().orElseThrow();
+    private static final int MAX_RESULT_CODE = ResultCode.getDescriptor().getValues().stream()
+            .mapToInt(value -> value.getNumber())
+            .max()
+            .orElseThrow();
 
     private final Network network;
     private final DeferredTask flush;

@@ -2,7 +2,6 @@ package io.shardfence.shard;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Tracer;
-import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WriteId;
@@ -52,7 +51,7 @@ final class LateWriteGuard {
         }
 
         WriteId getId() {
-return pending.getId();
+            return pending.getId();
         }
     }
 
@@ -155,7 +154,7 @@ return pending.getId();
     }
 
     private void refuseAttempt(Attempt attempt) {
-getQueue(attempt.pending.operation().getKey()).remove(attempt);
+        getQueue(attempt.pending.operation().getKey()).remove(attempt);
         sendRefusal(attempt);
     }
 

@@ -179,8 +179,13 @@ final class OperationHandler {
     }
 
     private void scheduleRead(PendingOperation pending) {
-        server.replies().getReadScheduler().scheduleRead(pending.peer(), Lane.DATA, () -> readRow(pending),
-                () -> sendResult(pending, ResultCode.RESULT_CODE_NO_REPLY_SPACE));
+        server.replies()
+                .getReadScheduler()
+                .scheduleRead(
+                        pending.peer(),
+                        Lane.DATA,
+                        () -> readRow(pending),
+                        () -> sendResult(pending, ResultCode.RESULT_CODE_NO_REPLY_SPACE));
     }
 
     private void readRow(PendingOperation pending) {

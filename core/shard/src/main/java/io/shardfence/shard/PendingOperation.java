@@ -7,7 +7,10 @@ import io.shardfence.protocol.wire.WriteId;
 /** A read or write that has arrived from {@code peer} and has not been answered, with its request's confirmed time. */
 record PendingOperation(int peer, Operation operation, long arrivalMs, long confirmedTime) {
     WriteId getId() {
-        return WriteId.newBuilder().setSession(operation.getSession()).setSequence(operation.getSequence()).build();
+        return WriteId.newBuilder()
+                .setSession(operation.getSession())
+                .setSequence(operation.getSequence())
+                .build();
     }
 
     boolean isRead() {

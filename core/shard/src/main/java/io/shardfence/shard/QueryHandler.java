@@ -45,7 +45,7 @@ final class QueryHandler {
     static void sendReply(ServerContext server, int peer, ShardQuery query, ShardQueryReply.Builder reply) {
         server.send(
                 peer,
-getLane(query),
+                getLane(query),
                 Envelope.newBuilder().setShardQueryReply(reply.setRequestId(query.getRequestId())));
     }
 
@@ -68,9 +68,10 @@ getLane(query),
         }
     }
 
-    private void readRows(
-int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
-        readLinearizably(peer, query,
+    private void readRows(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
+        readLinearizably(
+                peer,
+                query,
                 () -> state.isCurrentRestoreToken(query.getRestoreToken())
                         ? read.get()
                         : createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
@@ -96,10 +97,14 @@ int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
     /** A query counts as a full page, whatever it returns. */
     private void scheduleRead(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
         ReadScheduler scheduler = server.replies().getReadScheduler();
-        scheduler.scheduleRead(peer, getLane(query), () -> {
-            scheduler.recordReadBytes(server.rules().getMaxPageBytes());
-            sendReply(server, peer, query, read.get());
-        }, () -> sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_NO_REPLY_SPACE)));
+        scheduler.scheduleRead(
+                peer,
+                getLane(query),
+                () -> {
+                    scheduler.recordReadBytes(server.rules().getMaxPageBytes());
+                    sendReply(server, peer, query, read.get());
+                },
+                () -> sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_NO_REPLY_SPACE)));
     }
 
     private ShardQueryReply.Builder listChunks() {

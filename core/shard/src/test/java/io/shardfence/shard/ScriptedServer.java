@@ -52,7 +52,10 @@ final class ScriptedServer {
     void sendOperation(ShardReplica shard, Operation operation) {
         PendingOperation pending = new PendingOperation(PEER, operation, scheduler.getNowMs(), 0);
         shard.onOperation(pending);
-        context.replies().getWriteGuard().confirmWrites(List.of(pending.getId()), context.replies().getClock().advanceTime());
+        context.replies()
+                .getWriteGuard()
+                .confirmWrites(
+                        List.of(pending.getId()), context.replies().getClock().advanceTime());
     }
 
     /** Waits for a message that matches {@code filter}, and removes and returns the oldest one. */

@@ -157,8 +157,10 @@ public final class NodeProcess {
     private static Listener startRespServer(NodeContext context) {
         ListenerSecurity security = context.security();
         RespServer server = context.runtime()
-                .callOnEventLoop(
-                        () -> new RespServer(context.runtime().getEventLoop(), context.client(), security == null ? null : security.respPassword()));
+                .callOnEventLoop(() -> new RespServer(
+                        context.runtime().getEventLoop(),
+                        context.client(),
+                        security == null ? null : security.respPassword()));
         Channel serverChannel = context.bind(context.node().respPort(), server::acceptConnection);
         return onDrained -> {
             serverChannel.close();

@@ -49,7 +49,8 @@ class AbandonedWriteTest {
     @ValueSource(booleans = {false, true})
     void writeThatEndedUnknownDoesNotUndoTheNextOne(boolean changesRouter) {
         // An older pending operation keeps the session's sequence floor below the DELETE.
-        router.client().execute(OPERATION_KIND_DELETE, ByteString.copyFromUtf8("other"), VALUE, TIMEOUT_MS, result -> {});
+        router.client()
+                .execute(OPERATION_KIND_DELETE, ByteString.copyFromUtf8("other"), VALUE, TIMEOUT_MS, result -> {});
         assertThat(runOperation(router, OPERATION_KIND_DELETE, 100).status()).isEqualTo(Status.UNKNOWN);
 
         expectNextWriteToSurvive(changesRouter ? otherRouter : router);
@@ -84,18 +85,27 @@ class AbandonedWriteTest {
             network.setProfile(node.getId(), router.address(), distant);
         });
         List<DataResult> nearResults = new ArrayList<>();
-        simulation.getScheduler().repeat(1, () -> otherRouter.client().execute(OPERATION_KIND_SET, KEY, VALUE, TIMEOUT_MS, nearResults::add));
+        simulation
+                .getScheduler()
+                .repeat(
+                        1,
+                        () -> otherRouter
+                                .client()
+                                .execute(OPERATION_KIND_SET, KEY, VALUE, TIMEOUT_MS, nearResults::add));
 
-        assertThat(runOperation(router, OPERATION_KIND_SET, TIMEOUT_MS).status()).isEqualTo(Status.OK);
+        assertThat(runOperation(router, OPERATION_KIND_SET, TIMEOUT_MS).status())
+                .isEqualTo(Status.OK);
         assertThat(nearResults).isNotEmpty().noneMatch(DataResult::isFailure);
     }
 
     private void expectNextWriteToSurvive(SimulatedClient nextRouter) {
-        assertThat(runOperation(nextRouter, OPERATION_KIND_SET, TIMEOUT_MS).status()).isEqualTo(Status.OK);
+        assertThat(runOperation(nextRouter, OPERATION_KIND_SET, TIMEOUT_MS).status())
+                .isEqualTo(Status.OK);
         delayedDeliveries.forEach(Runnable::run);
         simulation.getScheduler().runFor(1_000);
 
-        assertThat(runOperation(nextRouter, OPERATION_KIND_GET, TIMEOUT_MS).value()).isEqualTo(VALUE);
+        assertThat(runOperation(nextRouter, OPERATION_KIND_GET, TIMEOUT_MS).value())
+                .isEqualTo(VALUE);
     }
 
     private DataResult runOperation(SimulatedClient client, OperationKind kind, long timeoutMs) {

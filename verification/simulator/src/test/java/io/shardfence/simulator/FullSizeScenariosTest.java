@@ -107,8 +107,8 @@ class FullSizeScenariosTest {
                 simulation.requireOutcome(stop, OUTCOME_STATUS_RETRYABLE).getOutcome();
         assertThat(scheduler.getNowMs() - sendTimeMs).isLessThanOrEqualTo(30_000);
         assertThat(blocked.getBlockersList())
-                .isNotEmpty()
-                .allMatch(blocker -> blocker.getShardsList().contains(shard));
+                .anyMatch(blocker -> blocker.getShardsList().contains(shard))
+                .allMatch(blocker -> blocker.getShardsList().stream().anyMatch(other -> sharesQuorum(shard, other)));
 
         network.removeFilter(cut);
         assertThat(simulation.requireOutcome(stop, OUTCOME_STATUS_OK).getSafeToSnapshot())
@@ -248,6 +248,15 @@ class FullSizeScenariosTest {
                 .toList();
         assertThat(moves).hasSize(MOVE_COUNT);
         return moves;
+    }
+
+    /** Cutting off the servers of {@code shard} also cuts off every shard that has two of its replicas on them. */
+    private boolean sharesQuorum(int shard, int otherShard) {
+        List<Integer> replicas = cluster.getTopology().getShards(shard).getReplicasList();
+        return cluster.getTopology().getShards(otherShard).getReplicasList().stream()
+                        .filter(replicas::contains)
+                        .count()
+                >= 2;
     }
 
     private FakeNetwork.MessageFilter createShardCut(int shard) {

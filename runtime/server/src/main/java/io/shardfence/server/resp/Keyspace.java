@@ -22,7 +22,8 @@ interface Keyspace {
     static Keyspace create(ClusterClient client) {
         return new Keyspace() {
             @Override
-            public Cancellable execute(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
+            public Cancellable execute(
+                    OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
                 return client.execute(kind, key, value, TIMEOUT_MS, callback);
             }
 

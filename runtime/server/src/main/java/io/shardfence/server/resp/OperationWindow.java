@@ -1,13 +1,13 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.routing.DataResult;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import io.shardfence.protocol.env.Scheduler.Cancellable;
 import java.util.function.Consumer;
 
 /** Runs one connection's operations concurrently, up to a limit, so that those on one key take effect in order. */
@@ -18,8 +18,10 @@ final class OperationWindow {
     /** A read's size is unknown until it returns, so it reserves the size of recent values, and at least this. */
     private static final int MIN_READ_RESERVATION_BYTES = 32 << 10;
 
-    private static final DataResult CANCELLED_RESULT = new DataResult(DataResult.Status.UNAVAILABLE, ByteString.EMPTY,
-        "the write was not applied, because its client closed the connection before the reply");
+    private static final DataResult CANCELLED_RESULT = new DataResult(
+            DataResult.Status.UNAVAILABLE,
+            ByteString.EMPTY,
+            "the write was not applied, because its client closed the connection before the reply");
 
     private final Executor executor;
     private final Keyspace keyspace;
@@ -73,7 +75,8 @@ final class OperationWindow {
         } else if (writesCancelled) {
             executor.execute(() -> operation.accept(CANCELLED_RESULT));
         } else {
-            runningWrites.put(operation, keyspace.execute(operation.kind, operation.queue.key, operation.value, operation));
+            runningWrites.put(
+                    operation, keyspace.execute(operation.kind, operation.queue.key, operation.value, operation));
         }
     }
 

@@ -41,7 +41,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
-    RespConnection(Channel channel, Keyspace keyspace, Handshake handshake, ReplyQueue.Usage serverUsage, LoopMonitor monitor) {
+    RespConnection(
+            Channel channel,
+            Keyspace keyspace,
+            Handshake handshake,
+            ReplyQueue.Usage serverUsage,
+            LoopMonitor monitor) {
         this.history = new InputHistory(monitor);
         this.channel = channel;
         this.handshake = handshake;

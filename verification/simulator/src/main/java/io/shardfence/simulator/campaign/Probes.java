@@ -26,7 +26,7 @@ final class Probes {
                         FaultKind.values(),
                         OperatorAction.values(),
                         Trigger.values(),
-ResendingClient.Probe.values(),
+                        ResendingClient.Probe.values(),
                         MembershipInvariant.Probe.values())
                 .flatMap(Arrays::stream)
                 .map(Probes::getName)

@@ -104,7 +104,11 @@ public final class DataWorkload {
             // Odd keys are plain registers, whose every lost or repeated write is visible to a later read.
             OperationType type = Draws.pickOne(random, key % 2 == 1 ? REGISTER_TYPES : ALL_TYPES);
             recorder.executeOperation(
-                    client, key == resendingKey ? OperationType.GET : type, key, Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000), result -> {});
+                    client,
+                    key == resendingKey ? OperationType.GET : type,
+                    key,
+                    Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000),
+                    result -> {});
         }
     }
 }

@@ -97,7 +97,8 @@ public final class ResendingClient {
         } else {
             cluster.hitProbe(Probe.ROUTER_PAUSED_WITH_WRITE);
             router.process().pause();
-            cluster.getScheduler().scheduleUs(Draws.drawLogUniform(random, 10_000, 3_000_000), router.process()::resume);
+            cluster.getScheduler()
+                    .scheduleUs(Draws.drawLogUniform(random, 10_000, 3_000_000), router.process()::resume);
         }
     }
 
