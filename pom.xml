@@ -9,6 +9,7 @@
 
   <modules>
     <module>core/protocol</module>
+    <module>core/transfer</module>
     <module>core/raft</module>
     <module>core/coordinator</module>
     <module>core/shard</module>

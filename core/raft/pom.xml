@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.shardfence</groupId>
-      <artifactId>shardfence-protocol</artifactId>
+      <artifactId>shardfence-transfer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -5,6 +5,8 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.transfer.Pacer;
+import io.shardfence.transfer.TableTransfers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
 /** The services and counters that all groups of a process share. */
@@ -23,6 +25,8 @@ final class HostContext {
     final Outbox outbox;
     final LogSyncer syncer;
     final PeerMonitor peers;
+    final Pacer pacer;
+    final TableTransfers transfers;
     final Checkpointer checkpointer;
 
     private final long startTimeMs;
@@ -52,6 +56,8 @@ final class HostContext {
         outbox = new Outbox(this);
         syncer = new LogSyncer(this);
         peers = new PeerMonitor(this);
+        pacer = new Pacer(scheduler);
+        transfers = new TableTransfers(environment, stateStore.getTableFiles(), pacer, peers::getGroupPeers);
         checkpointer = new Checkpointer(this);
     }
 

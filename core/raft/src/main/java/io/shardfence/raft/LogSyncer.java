@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.transfer.LatencyKind;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ final class LogSyncer {
         groups.drain(group -> completions.add(group.prepareSync()));
         startTimesMs.enqueue(host.getNowMs());
         host.logStore.sync(() -> {
-            startTimesMs.dequeueLong();
+            host.pacer.recordLatency(LatencyKind.LOG_SYNC, host.getNowMs() - startTimesMs.dequeueLong());
             completions.forEach(Runnable::run);
             host.turns.request();
         });

@@ -66,6 +66,14 @@ final class PeerMonitor {
         return nodes.stream().mapToLong(this::getRoundTripMs).max().orElse(0);
     }
 
+    /** Returns the other members of this process's groups. */
+    List<Integer> getGroupPeers() {
+        return peers.values().stream()
+                .filter(peer -> peer.sharesGroup)
+                .map(peer -> peer.node)
+                .toList();
+    }
+
     void invalidateMembers() {
         membersChanged = true;
     }

@@ -11,6 +11,8 @@ import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.WaitingReplica;
+import io.shardfence.transfer.Pacer;
+import io.shardfence.transfer.TableTransfers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +47,8 @@ public final class RaftHost {
             throw new IllegalStateException("the Raft host of node " + host.nodeId + " is already started");
         }
         started = true;
+        host.pacer.start();
+        host.transfers.start();
         Map<Integer, RaftCheckpoint> checkpoints = StorageFormat.readCheckpoints(host.stateStore);
         for (LogStore.RecoveredLog stored : host.logStore.recover()) {
             RaftCheckpoint checkpoint =
@@ -128,6 +132,16 @@ public final class RaftHost {
 
     public void onDisconnect(int peer) {
         host.peers.onDisconnect(peer);
+        host.transfers.onDisconnect(peer);
+    }
+
+    /** Returns this process's transfers, to which the caller passes every transfer message. */
+    public TableTransfers getTransfers() {
+        return host.transfers;
+    }
+
+    public Pacer getPacer() {
+        return host.pacer;
     }
 
     /** Returns the replicas that have not yet durably caught up with enough peers since they started. */

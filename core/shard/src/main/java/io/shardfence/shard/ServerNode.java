@@ -115,6 +115,7 @@ public final class ServerNode implements Endpoint {
     public void onMessage(int peer, Envelope message) {
         switch (message.getBodyCase()) {
             case RAFT -> raftHost.onMessage(peer, message.getRaft());
+            case TRANSFER -> raftHost.getTransfers().onMessage(peer, message.getTransfer());
             case DATA_REQUEST -> onDataRequest(peer, message.getDataRequest());
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());

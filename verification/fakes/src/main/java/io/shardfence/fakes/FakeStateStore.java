@@ -12,6 +12,7 @@ public final class FakeStateStore implements StateStore {
     private final ArrayDeque<Runnable> unfinishedExchanges = new ArrayDeque<>();
     private final FakeDisk disk;
     private final FakeProcess process;
+    private final FakeTableFiles tableFiles;
     private StateImage image;
     private long dirtyByteCount;
     private int openSnapshotCount;
@@ -24,11 +25,17 @@ public final class FakeStateStore implements StateStore {
         this.process = process;
         disk.mount(process);
         image = disk.getDurableState();
+        tableFiles = new FakeTableFiles(process, disk);
     }
 
     /** Returns an empty store on a disk of its own, for a test that never crashes it. */
     public static FakeStateStore createEmpty(FakeScheduler scheduler) {
         return new FakeStateStore(new FakeDisk(scheduler), scheduler.createProcess());
+    }
+
+    @Override
+    public FakeTableFiles getTableFiles() {
+        return tableFiles;
     }
 
     @Override

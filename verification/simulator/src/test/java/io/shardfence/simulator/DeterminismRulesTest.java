@@ -64,13 +64,14 @@ class DeterminismRulesTest {
                 .withImportOption(location -> !location.contains("/protocol/wire/"))
                 .importPackages(
                         "io.shardfence.protocol",
+                        "io.shardfence.transfer",
                         "io.shardfence.raft",
                         "io.shardfence.coordinator",
                         "io.shardfence.shard",
                         "io.shardfence.routing");
 
         assertThat(classes.stream().map(JavaClass::getSimpleName))
-                .contains("ChunkSpace", "RaftHost", "CoordinatorNode", "ServerNode", "ClusterClient");
+                .contains("ChunkSpace", "Pacer", "RaftHost", "CoordinatorNode", "ServerNode", "ClusterClient");
         TYPE_RULE.check(classes);
         CALL_RULE.check(classes);
     }

@@ -8,6 +8,9 @@ public interface StateStore extends KeyValueStore {
     /** Fixes the present contents within the call, and saves them in the background. One runs at a time. */
     void checkpoint(Runnable onDurable);
 
+    /** Returns the table files on the same disk. */
+    TableFiles getTableFiles();
+
     /** Returns the memory used by the writes since the last checkpoint began. */
     long getDirtyByteCount();
 

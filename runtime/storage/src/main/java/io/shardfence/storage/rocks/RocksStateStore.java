@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.table.DiskTableFiles;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
@@ -46,6 +47,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final FlushOptions flushOptions;
     private final BackgroundMonitor monitor;
     private final WriteQueue queue;
+    private final DiskTableFiles tableFiles;
     private final boolean queuesWrites;
     private long dirtyByteCount;
     private boolean checkpointRunning;
@@ -76,6 +78,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         }
         monitor = new BackgroundMonitor(directory, database, rateLimiter, spaceGuard, logicExecutor);
         queue = new WriteQueue(new BatchWriter(instance, database, writeOptions), logicExecutor);
+        tableFiles = new DiskTableFiles(directory.resolve("tables"), logicExecutor);
     }
 
     /** Universal compaction rewrites uniformly hashed keys far less often than leveled compaction does. */
@@ -96,6 +99,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                         .setBlockSize(8 << 10)
                         .setBlockCache(instance.registerResource(new LRUCache(BLOCK_CACHE_BYTES, 2)))
                         .setFilterPolicy(instance.registerResource(new BloomFilter(10))));
+    }
+
+    @Override
+    public DiskTableFiles getTableFiles() {
+        return tableFiles;
     }
 
     @Override
@@ -162,6 +170,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
             @Override
             public void close() {
+                tableFiles.close();
                 snapshot.close();
             }
         };

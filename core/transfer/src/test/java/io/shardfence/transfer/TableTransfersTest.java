@@ -1,0 +1,252 @@
+package io.shardfence.transfer;
+
+import static io.shardfence.transfer.TransferCluster.LABEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.fakes.FakeTableFiles.Damage;
+import io.shardfence.fakes.LinkProfile;
+import io.shardfence.protocol.env.TableFiles.LabelledTable;
+import io.shardfence.protocol.env.TableLabel;
+import io.shardfence.protocol.wire.TableFile;
+import io.shardfence.transfer.TransferCluster.Node;
+import io.shardfence.transfer.TransferCluster.Outcome;
+import io.shardfence.transfer.TransferCluster.Result;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TableTransfersTest {
+    private static final int FILE_BYTES = (4 << 20) + 123;
+    private static final long LINK_RATE = 4 << 20;
+
+    private final TransferCluster cluster = new TransferCluster(1);
+    private final Node donor = cluster.addNode();
+    private final Node first = cluster.addNode();
+    private final Node second = cluster.addNode();
+    private final Node third = cluster.addNode();
+    private final ByteString bytes = cluster.createBytes(FILE_BYTES);
+    private final TableFile table = donor.files.addFile(bytes);
+
+    TableTransfersTest() {
+        cluster.network.setDefaultProfile(LinkProfile.LAN.withBytesPerSecond(LINK_RATE));
+    }
+
+    @Test
+    void chainTakesAsLongAsOneHopAndNoLinkCarriesTheFileTwice() {
+        Result last = third.fetch(table, LABEL, second, first, donor);
+        Result middle = second.fetch(table, LABEL, first, donor);
+        cluster.scheduler.runFor(100);
+        long startMs = cluster.scheduler.getNowMs();
+        Result head = first.fetch(table, LABEL, donor);
+
+        assertFetched(first, head);
+        assertFetched(second, middle);
+        assertFetched(third, last);
+        assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(1_150);
+        assertThat(List.of(donor, first, second)).allMatch(node -> node.transfers.getSentByteCount() == FILE_BYTES);
+    }
+
+    @Test
+    void labelledFileSurvivesRestartAndIsVerifiedWithoutTheNetwork() {
+        assertFetched(first, first.fetch(table, LABEL, donor));
+        first.restart();
+        assertThat(first.files.list()).containsExactly(new LabelledTable(table, LABEL));
+        assertThat(first.files.has(table.getId())).isFalse();
+
+        assertFetched(first, first.fetch(table, LABEL, donor));
+        assertThat(first.transfers.getReceivedByteCount()).isZero();
+    }
+
+    @Test
+    void temporaryAndPartialFilesAreGoneAfterRestart() {
+        assertFetched(first, first.fetch(table, null, donor));
+        second.fetch(table, LABEL, donor).awaitBytes(FILE_BYTES / 2);
+        first.restart();
+        second.restart();
+
+        assertThat(first.files.listIds()).isEmpty();
+        assertThat(second.files.listIds()).isEmpty();
+    }
+
+    @Test
+    void localExportIsAdoptedAndOutlivesTheDonorsDelete() {
+        assertFetched(donor, donor.fetch(table, LABEL, donor));
+        donor.files.deleteTemporary(table.getId());
+        donor.restart();
+
+        assertThat(donor.files.list()).containsExactly(new LabelledTable(table, LABEL));
+    }
+
+    @Test
+    void fetchesOfOneFileShareTheTransferAndTheLatestLabelCounts() {
+        TableLabel laterLabel = new TableLabel(1, 2, 4);
+        Result cancelled = first.fetch(table, null, donor);
+        Result earlier = first.fetch(table, LABEL, donor);
+        earlier.awaitBytes(FILE_BYTES / 2);
+        Result later = first.fetch(table, laterLabel, donor);
+        cancelled.fetch.cancel();
+
+        assertFetched(first, earlier);
+        assertFetched(first, later);
+        assertThat(cancelled.outcome).isEqualTo(Outcome.PENDING);
+        assertThat(first.files.getLabel(table.getId())).isEqualTo(laterLabel);
+        assertThat(donor.transfers.getSentByteCount()).isEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void cancelFreesTheFileAndItsReservation() {
+        Result result = first.fetch(table, LABEL, donor);
+        result.awaitBytes(FILE_BYTES / 2);
+        assertThat(first.files.getReservedByteCount()).isPositive();
+        result.fetch.cancel();
+        cluster.scheduler.runFor(1_000);
+
+        assertThat(first.files.getReservedByteCount()).isZero();
+        assertThat(first.files.listIds()).isEmpty();
+        assertThat(result.outcome).isEqualTo(Outcome.PENDING);
+    }
+
+    @Test
+    void crashOfTheSourceCostsOnlyTheBytesInFlight() {
+        assertFetched(first, first.fetch(table, LABEL, donor));
+        long startMs = cluster.scheduler.getNowMs();
+        Result result = second.fetch(table, LABEL, first, donor);
+        result.awaitBytes(FILE_BYTES / 2);
+        first.process.crash();
+
+        assertFetched(second, result);
+        assertThat(second.transfers.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
+        assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(1_150);
+    }
+
+    @Test
+    void silentSourceDelaysOnlyTheFirstFile() {
+        first.process.powerOff();
+        assertFetched(second, second.fetch(table, LABEL, first, donor));
+        long startMs = cluster.scheduler.getNowMs();
+        TableFile smallTable = donor.files.addFile(cluster.createBytes(100));
+
+        assertThat(second.fetch(smallTable, LABEL, first, donor).await()).isEqualTo(Outcome.FETCHED);
+        assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(20);
+    }
+
+    @Test
+    void fetchResumesWhenItsOnlySourceRestarts() {
+        assertFetched(first, first.fetch(table, LABEL, donor));
+        Result result = second.fetch(table, LABEL, first);
+        result.awaitBytes(FILE_BYTES / 2);
+        first.process.crash();
+        cluster.scheduler.runFor(3_000);
+        assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.SOURCE);
+        first.start();
+
+        assertFetched(second, result);
+        assertThat(second.transfers.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
+    }
+
+    @Test
+    void nodesThatNameEachOtherFirstReachTheDonor() {
+        Result firstResult = first.fetch(table, LABEL, second, donor);
+        Result secondResult = second.fetch(table, LABEL, first, donor);
+
+        assertFetched(first, firstResult);
+        assertFetched(second, secondResult);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Damage.class)
+    void damagedSourceIsAbandonedAndDeletesItsFile(Damage damage) {
+        assertFetched(first, first.fetch(table, LABEL, donor));
+        first.files.damageFile(table.getId(), damage);
+
+        assertFetched(second, second.fetch(table, LABEL, first, donor));
+        assertThat(first.files.isStored(table.getId())).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Damage.class)
+    void fileDamagedWhileDownIsFetchedAgain(Damage damage) {
+        assertFetched(first, first.fetch(table, LABEL, donor));
+        first.files.damageFile(table.getId(), damage);
+        first.restart();
+
+        assertFetched(first, first.fetch(table, LABEL, donor));
+    }
+
+    @Test
+    void fileThatIsCorruptAtEverySourceIsUnavailable() {
+        donor.files.damageFile(table.getId(), Damage.CORRUPT);
+        Result head = first.fetch(table, LABEL, donor);
+        Result tail = second.fetch(table, LABEL, first, donor);
+
+        assertThat(List.of(head.await(), tail.await())).containsOnly(Outcome.UNAVAILABLE);
+        assertThat(List.of(donor, first, second)).noneMatch(node -> node.files.isStored(table.getId()));
+    }
+
+    @Test
+    void missingFileIsUnavailableSoonerThanOneAtASilentSource() {
+        donor.process.powerOff();
+        Result missing = first.fetch(table, LABEL, third);
+        Result silent = second.fetch(table, LABEL, third, donor);
+
+        assertThat(missing.await()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(cluster.scheduler.getNowMs()).isBetween(1_000L, 1_200L);
+        assertThat(silent.await()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(cluster.scheduler.getNowMs()).isGreaterThanOrEqualTo(Download.GIVE_UP_MS);
+    }
+
+    @Test
+    void fullDiskRefusesTheFetchOrEndsIt() {
+        first.disk.setFull(true);
+        assertThat(first.fetch(table, LABEL, donor).await()).isEqualTo(Outcome.NO_SPACE);
+        assertThat(donor.transfers.getSentByteCount()).isZero();
+
+        Result result = second.fetch(table, LABEL, donor);
+        result.awaitBytes(FILE_BYTES / 2);
+        second.disk.setFull(true);
+        assertThat(result.await()).isEqualTo(Outcome.NO_SPACE);
+        assertThat(second.files.getReservedByteCount()).isZero();
+    }
+
+    @Test
+    void stalledDiskStopsTheRequestsWithoutEndingTheFetch() {
+        TableFile largeTable = donor.files.addFile(cluster.createBytes(4 * FILE_BYTES));
+        first.disk.stall(2 * Download.GIVE_UP_MS);
+        Result result = first.fetch(largeTable, LABEL, donor);
+        cluster.scheduler.runFor(Download.GIVE_UP_MS + 1_000);
+
+        assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.DISK);
+        assertThat(first.transfers.getReceivedByteCount()).isLessThan(Downloads.MAX_WRITING_BYTES + (1 << 20));
+        assertThat(result.await()).isEqualTo(Outcome.FETCHED);
+    }
+
+    @Test
+    void rateLimitCapsTheBytesIntoANode() {
+        TableFile otherTable = second.files.addFile(cluster.createBytes(FILE_BYTES));
+        first.pacer.setRateLimit(1 << 20);
+        Result result = first.fetch(table, LABEL, donor);
+        first.fetch(otherTable, LABEL, second);
+        cluster.scheduler.runFor(4_000);
+
+        assertThat(first.transfers.getReceivedByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
+        assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.OPERATOR_RATE);
+    }
+
+    @Test
+    void rateLimitCapsTheBytesOutOfANode() {
+        donor.pacer.setRateLimit(1 << 20);
+        List<Result> results = List.of(first.fetch(table, LABEL, donor), second.fetch(table, LABEL, donor));
+        cluster.scheduler.runFor(4_000);
+
+        assertThat(donor.transfers.getSentByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
+        assertThat(results).allMatch(result -> result.await() == Outcome.FETCHED);
+        assertThat(donor.transfers.getSentByteCount()).isEqualTo(2L * FILE_BYTES);
+    }
+
+    private void assertFetched(Node node, Result result) {
+        assertThat(result.await()).isEqualTo(Outcome.FETCHED);
+        assertThat(bytes.equals(node.files.getBytes(table.getId()))).isTrue();
+    }
+}
