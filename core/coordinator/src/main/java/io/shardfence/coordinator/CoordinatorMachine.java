@@ -83,7 +83,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
     }
 
     @Override
-    public void saveCheckpoint() {
+    public void saveChanges() {
         if (state != null) {
             state.saveCheckpoint();
         }

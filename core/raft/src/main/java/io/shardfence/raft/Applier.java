@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns a group's state machine: applies committed entries, reports leadership, and saves and replaces its state. */
 final class Applier {
+    /** A leader whose state machine has paused for this long hands over. */
+    private static final long MAX_PAUSE_MS = 1_000;
+
     private final RaftGroup group;
     private final HostContext host;
     private final List<Replica.ReadCallback> failedReads = new ArrayList<>();
@@ -20,6 +23,10 @@ final class Applier {
     private boolean reportedLeading;
     private boolean reportedTransferring;
     private int reportedLeader;
+    private boolean paused;
+    private long pausedIndex;
+    private long pauseStartMs;
+    private boolean rebuildRequested;
 
     Applier(RaftGroup group, HostContext host, RaftCheckpoint checkpoint) {
         this.group = group;
@@ -41,7 +48,32 @@ final class Applier {
         return group.log.describeEntry(appliedIndex);
     }
 
+    boolean hasUsableState() {
+        return !rebuildRequested;
+    }
+
+    /** Returns whether committed entries cannot be applied at present. */
+    boolean isBlocked() {
+        return paused || !hasUsableState() || host.checkpointer.isBehind();
+    }
+
+    boolean isBlockedForLong() {
+        return !hasUsableState() || (paused && host.getNowMs() - pauseStartMs >= MAX_PAUSE_MS);
+    }
+
+    void resume() {
+        paused = false;
+        host.turns.requestApply(group);
+    }
+
+    void requestRebuild() {
+        rebuildRequested = true;
+        group.requestFlush();
+    }
+
     void openMachine() {
+        paused = false;
+        rebuildRequested = false;
         reportedLeading = false;
         reportedTransferring = false;
         reportedLeader = 0;
@@ -66,7 +98,7 @@ final class Applier {
     int applyEntries(int maxCount, long deadlineMs) {
         reportLeadership();
         int count = 0;
-        while (appliedIndex < group.state.commitIndex && machine != null) {
+        while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
             if (count == maxCount || (count > 0 && host.scheduler.getNowMs() >= deadlineMs)) {
                 if (count < maxCount) {
                     host.hitProbe(RaftProbe.APPLY_TIME_LIMIT_REACHED);
@@ -113,7 +145,7 @@ final class Applier {
     /** Makes the state store hold the complete state at the applied index. */
     void saveState() {
         if (savedIndex != appliedIndex && machine != null) {
-            machine.saveCheckpoint();
+            machine.saveChanges();
             writeCheckpointRecord();
         }
     }
@@ -133,17 +165,31 @@ final class Applier {
     private void applyNextEntry(StateMachine target) {
         long index = appliedIndex + 1;
         ByteString payload = group.log.getPayload(index);
+        if (!Payloads.isCommand(payload)) {
+            markApplied(index, payload);
+            group.log.memberships.removeSuperseded(index);
+            reportLeadership();
+            return;
+        }
+        Leader leader = group.getLeaderRole();
+        Object context = leader == null ? null : leader.getContext(index);
+        ByteString command = Payloads.getBody(payload);
+        // Set first, so that a call of resume() within prepare() is not lost.
+        paused = true;
+        if (target.prepare(index, command, context)) {
+            paused = false;
+            markApplied(index, payload);
+            target.apply(index, group.log.getTerm(index), command, context);
+        } else if (pausedIndex != index) {
+            pausedIndex = index;
+            pauseStartMs = host.getNowMs();
+        }
+    }
+
+    private void markApplied(long index, ByteString payload) {
         appliedIndex = index;
         group.log.markApplied(payload);
         host.checkpointer.recordApplied(payload);
-        if (Payloads.isCommand(payload)) {
-            Leader leader = group.getLeaderRole();
-            Object context = leader == null ? null : leader.takeContext(index);
-            target.apply(index, group.log.getTerm(index), Payloads.getBody(payload), context);
-        } else {
-            group.log.memberships.removeSuperseded(index);
-            reportLeadership();
-        }
     }
 
     private void writeCheckpointRecord() {

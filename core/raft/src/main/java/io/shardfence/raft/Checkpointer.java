@@ -10,6 +10,7 @@ final class Checkpointer {
     private static final int MAX_DIRTY_FACTOR = 4;
 
     private static final long FIRST_INTERVAL_MS = 1_500;
+    private static final long COALESCING_DELAY_MS = 750;
     private static final long MAX_PREPARATION_MS_PER_TURN = 1;
 
     private final HostContext host;
@@ -42,6 +43,11 @@ final class Checkpointer {
     void request() {
         requested = true;
         host.turns.request();
+    }
+
+    /** Requests a checkpoint within {@link #COALESCING_DELAY_MS}. */
+    void requestSoon() {
+        dueTimeMs = Math.min(dueTimeMs, host.getNowMs() + COALESCING_DELAY_MS);
     }
 
     /** Runs {@code onDurable} when a checkpoint that starts after this call is durable. */

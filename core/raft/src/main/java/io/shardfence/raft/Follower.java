@@ -101,6 +101,7 @@ final class Follower {
         }
         // Compacted entries are committed, so the leader has them too.
         receivedIndex = Math.max(receivedIndex, Math.max(index, log.getBaseIndex()));
+        group.compactor.markUnneeded(append.getRetainedIndex());
         epoch = Math.max(epoch, append.getEpoch());
         group.commitThrough(Math.min(append.getCommitIndex(), receivedIndex));
         if (append.getNeedsReply() || (append.getPayloadsCount() > 0 && index <= log.getDurableIndex())) {
@@ -137,6 +138,8 @@ final class Follower {
 
     private void sendReply(int peer, RaftAppendReply.Builder reply) {
         reply.setReadSequence(readSequence)
+                .setAppliedIndex(group.applier.getAppliedIndex())
+                .setFlushedIndex(group.compactor.getFlushedIndex())
                 .setRecovering(!group.recovery.hasEnoughAnswers())
                 .setRecoveryComplete(group.recovery.isComplete());
         group.send(

@@ -66,12 +66,12 @@ final class Leader {
         updateReplicators();
     }
 
+    /** Returns the context of the entry at {@code index}, and forgets those of earlier entries. */
     @Nullable
-    Object takeContext(long index) {
+    Object getContext(long index) {
+        removeContextsBefore(index);
         Proposal proposal = proposals.peek();
-        return proposal != null && proposal.index() == index
-                ? proposals.remove().context()
-                : null;
+        return proposal != null && proposal.index() == index ? proposal.context() : null;
     }
 
     long createEpoch() {
@@ -150,6 +150,8 @@ final class Leader {
     void flush() {
         // Until an entry of this term commits, the commit index may be behind that of an earlier leader.
         reads.startRound(Math.max(firstIndex, group.state.commitIndex));
+        group.compactor.markUnneeded(
+                Math.min(group.compactor.getFlushedIndex(), getMinimum(Replicator::getFlushedIndex)));
         for (Replicator replicator : replicators.values()) {
             replicator.flush();
         }
@@ -157,6 +159,7 @@ final class Leader {
         long appliedIndex = group.applier.getAppliedIndex();
         // A follower that was not sent these yet reads the disk, so that it cannot take the cache from other groups.
         group.log.releaseCacheThrough(appliedIndex);
+        removeContextsBefore(appliedIndex + 1);
         if (reads.hasRounds()) {
             reads.completeReads(getQuorumValue(Long.MAX_VALUE, Replicator::getCountedReadSequence), appliedIndex);
         }
@@ -182,7 +185,27 @@ final class Leader {
         waiting |= membershipDriver.onTick();
         waiting |= transfer.onTick();
         waiting |= probes.onTick();
+        waiting |= handOverIfBlocked();
         return waiting;
+    }
+
+    /** Hands over to a voter that has applied more, if applying cannot go on here. Returns whether it is blocked. */
+    private boolean handOverIfBlocked() {
+        Applier applier = group.applier;
+        if (applier.isBlockedForLong() && transfer.mayStartAutomatically()) {
+            long ownIndex = applier.hasUsableState() ? applier.getAppliedIndex() : -1;
+            if (!transfer.startToBestVoter(voter -> replicators.get(voter).getAppliedIndex() > ownIndex)) {
+                // An idle follower reports its applied index only on request.
+                replicators.values().forEach(Replicator::requestProbe);
+            }
+        }
+        return applier.isBlocked();
+    }
+
+    private void removeContextsBefore(long index) {
+        while (!proposals.isEmpty() && proposals.element().index() < index) {
+            proposals.remove();
+        }
     }
 
     private long getQuorumValue(long ownValue, ToLongFunction<Replicator> getValue) {

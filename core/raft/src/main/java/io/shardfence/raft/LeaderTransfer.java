@@ -60,10 +60,10 @@ final class LeaderTransfer {
     /** Signals the target once it holds the whole log, and every proposal has been applied and so answered here. */
     void flush() {
         long lastIndex = group.log.getLastIndex();
-        // A hung disk may pause applying for ever.
+        // A hung disk or a missing table file may pause applying for ever.
         if (signalDue
                 && getCountedIndex(target) == lastIndex
-                && (group.applier.getAppliedIndex() == lastIndex || host.checkpointer.isBehind())) {
+                && (group.applier.getAppliedIndex() == lastIndex || group.applier.isBlocked())) {
             signalDue = false;
             host.hitProbe(RaftProbe.LEADER_TRANSFERRED);
             // The lane of the appends, so that the target knows its leader when the signal arrives.

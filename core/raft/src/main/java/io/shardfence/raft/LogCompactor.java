@@ -13,6 +13,7 @@ final class LogCompactor {
     private final HostContext host;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private long markedIndex;
+    private long unneededIndex;
 
     LogCompactor(RaftGroup group, HostContext host) {
         this.group = group;
@@ -32,6 +33,23 @@ final class LogCompactor {
     /** Records that the restored state is durable. */
     void start() {
         addMark(createMark());
+    }
+
+    long getFlushedIndex() {
+        return markedIndex;
+    }
+
+    long getUnneededIndex() {
+        return unneededIndex;
+    }
+
+    long getRetainedIndex() {
+        return Math.min(markedIndex, Math.max(unneededIndex, group.log.getBaseIndex()));
+    }
+
+    /** Records that no member needs the entries up to {@code index}. */
+    void markUnneeded(long index) {
+        unneededIndex = Math.max(unneededIndex, index);
     }
 
     void compact() {
@@ -57,6 +75,7 @@ final class LogCompactor {
         if (mark.index() > markedIndex) {
             markedIndex = mark.index();
             marks.add(mark);
+            group.follower.requestReply();
         }
     }
 

@@ -115,7 +115,7 @@ final class RaftGroup implements Replica {
 
     @Override
     public boolean isLeader() {
-        return leaderRole != null && applier.getAppliedIndex() >= leaderRole.firstIndex;
+        return leaderRole != null && applier.hasUsableState() && applier.getAppliedIndex() >= leaderRole.firstIndex;
     }
 
     @Override
@@ -137,6 +137,7 @@ final class RaftGroup implements Replica {
     public boolean propose(ByteString command, @Nullable Object context) {
         if (leaderRole == null
                 || isTransferring()
+                || !applier.hasUsableState()
                 || command.size() > MAX_COMMAND_BYTES
                 || log.getUnappliedBytes() >= MAX_UNAPPLIED_BYTES) {
             return false;
@@ -182,8 +183,44 @@ final class RaftGroup implements Replica {
         return target;
     }
 
-    List<Integer> getVoters() {
+    @Override
+    public List<Integer> getVoters() {
         return log.memberships.getLatest().getVotersList();
+    }
+
+    @Override
+    public List<Integer> getMembers() {
+        return log.memberships.getNodes();
+    }
+
+    @Override
+    public boolean isAlive(int node) {
+        return host.peers.isAlive(node);
+    }
+
+    @Override
+    public void resumeApplying() {
+        applier.resume();
+    }
+
+    @Override
+    public void requestRebuild() {
+        applier.requestRebuild();
+    }
+
+    @Override
+    public long getDurableAppliedIndex() {
+        return compactor.getFlushedIndex();
+    }
+
+    @Override
+    public long getRetainedIndex() {
+        return compactor.getRetainedIndex();
+    }
+
+    @Override
+    public void requestStateFlush() {
+        host.checkpointer.requestSoon();
     }
 
     boolean isMembershipCommitted() {

@@ -50,6 +50,41 @@ public interface Replica {
     /** Returns whether the members are exactly the target voters for good, so that removed replicas may be deleted. */
     boolean hasTargetMembers();
 
+    /** Returns the voters of the newest membership in this replica's log. */
+    List<Integer> getVoters();
+
+    /** Returns the voters and learners of the newest membership in this replica's log. */
+    List<Integer> getMembers();
+
+    /** Returns whether {@code node} is this node, or a member that the failure detector does not suspect. */
+    boolean isAlive(int node);
+
+    /** Ends a pause that {@link StateMachine#prepare} began. Nothing is applied within the call. */
+    void resumeApplying();
+
+    /**
+     * Stops applying and leading, and asks the peers for a snapshot. Once one of them offers a later, durable state, the
+     * machine is closed and its state is discarded. The replica keeps its log, and goes on acknowledging and voting. A
+     * restart before the offer cancels the request.
+     */
+    void requestRebuild();
+
+    /** Returns the index up to which the applied entries survive a crash without a replay. */
+    long getDurableAppliedIndex();
+
+    /**
+     * Returns the index up to which this replica no longer keeps entries, or anything that they name, for any member. It
+     * is the lowest durable applied index of the members, unless the disk budget has raised it, and is never above {@link
+     * #getDurableAppliedIndex}. It may be lower after a restart.
+     */
+    long getRetainedIndex();
+
+    /**
+     * Makes {@link #getDurableAppliedIndex} reach the present applied index within about a second. {@link
+     * #getRetainedIndex} follows when the other members have called this too.
+     */
+    void requestStateFlush();
+
     /** Receives the result of {@link #confirmRead}. */
     interface ReadCallback {
         void onConfirmation(boolean confirmed);

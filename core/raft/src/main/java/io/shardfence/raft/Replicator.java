@@ -29,7 +29,10 @@ final class Replicator {
     private long epoch;
     private long nextIndex;
     private long matchIndex;
+    private long appliedIndex;
+    private long flushedIndex;
     private long sentCommitIndex;
+    private long sentRetainedIndex;
     private long sentReadSequence;
     private long acknowledgedReadSequence;
     private int retryCount;
@@ -70,6 +73,14 @@ final class Replicator {
         return counts ? matchIndex : 0;
     }
 
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    long getFlushedIndex() {
+        return flushedIndex;
+    }
+
     long getCountedReadSequence() {
         return counts ? acknowledgedReadSequence : 0;
     }
@@ -103,6 +114,8 @@ final class Replicator {
 
     void onReply(RaftAppendReply reply) {
         retryCount = 0;
+        appliedIndex = Math.max(appliedIndex, reply.getAppliedIndex());
+        flushedIndex = Math.max(flushedIndex, reply.getFlushedIndex());
         recoveryComplete |= reply.getRecoveryComplete();
         if (!reply.getRecovering()) {
             counts = true;
@@ -137,7 +150,7 @@ final class Replicator {
         }
         // Coordinator followers apply at once. On shards the next append carries the commit index, or else a tick.
         boolean commitUrgent = commitDue || group.id == Groups.COORDINATOR;
-        if (needsReply() || (commitUrgent && !probing && sentCommitIndex < group.state.commitIndex)) {
+        if (needsReply() || (commitUrgent && !probing && hasUnsentIndexes())) {
             sendAppend(createAppend(Math.max(nextIndex - 1, log.getBaseIndex())));
         }
     }
@@ -155,7 +168,7 @@ final class Replicator {
         if (group.snapshotSender.isSendingTo(node)) {
             pinEndIndex = log.getLastIndex();
         }
-        boolean commitUnsent = sentCommitIndex < group.state.commitIndex;
+        boolean commitUnsent = hasUnsentIndexes();
         if (commitUnsent && !sentSinceTick) {
             commitDue = true;
             group.requestFlush();
@@ -247,6 +260,10 @@ final class Replicator {
         sendAppend(append);
     }
 
+    private boolean hasUnsentIndexes() {
+        return sentCommitIndex < group.state.commitIndex || sentRetainedIndex < group.compactor.getUnneededIndex();
+    }
+
     private boolean needsReply() {
         return probeDue || sentReadSequence < leader.reads.getSequence();
     }
@@ -256,6 +273,7 @@ final class Replicator {
                 .setPreviousIndex(previousIndex)
                 .setPreviousTerm(log.getTerm(previousIndex))
                 .setCommitIndex(group.state.commitIndex)
+                .setRetainedIndex(group.compactor.getUnneededIndex())
                 .setEpoch(epoch)
                 .setReadSequence(leader.reads.getSequence())
                 .setNeedsReply(needsReply());
@@ -263,6 +281,7 @@ final class Replicator {
 
     private void sendAppend(RaftAppend.Builder append) {
         sentCommitIndex = append.getCommitIndex();
+        sentRetainedIndex = append.getRetainedIndex();
         sentReadSequence = append.getReadSequence();
         sentSinceTick = true;
         probeDue = false;

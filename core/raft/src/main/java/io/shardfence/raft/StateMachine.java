@@ -5,18 +5,29 @@ import io.shardfence.protocol.env.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one group. It may keep state in memory, provided that {@link #saveCheckpoint} writes that to
+ * The replicated state of one group. It may keep state in memory, provided that {@link #saveChanges} writes that to
  * its store. The host never calls it from within a call to {@link Replica}, except as documented there.
  */
 public interface StateMachine {
+    /**
+     * Called before each {@link #apply}, with the same arguments. Returns false to pause this group's applying until
+     * {@link Replica#resumeApplying}, after which it is called again. It must not change the replicated state.
+     */
+    default boolean prepare(long index, ByteString command, @Nullable Object context) {
+        return true;
+    }
+
     /**
      * Applies a committed command. {@code context} is the object given to {@link Replica#propose} if this replica
      * proposed the entry and has led ever since, and null otherwise.
      */
     void apply(long index, long term, ByteString command, @Nullable Object context);
 
-    /** Writes to the store whatever {@link Factory#open} needs in order to restore the present state. */
-    void saveCheckpoint();
+    /**
+     * Writes to the store whatever {@link Factory#open} needs in order to restore the present state. It runs before
+     * every commit of the store that follows an applied entry, so it should write only what has changed.
+     */
+    void saveChanges();
 
     /**
      * Reports a change of {@link Replica#isLeader}, {@link Replica#getLeader} or {@link Replica#isTransferring}. A loss

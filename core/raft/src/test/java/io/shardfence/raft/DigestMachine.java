@@ -12,6 +12,7 @@ final class DigestMachine implements StateMachine {
 
     final Replica replica;
     long lastIndex;
+    boolean prepared = true;
 
     private final int node;
     private final KeyValueStore store;
@@ -55,6 +56,11 @@ final class DigestMachine implements StateMachine {
     }
 
     @Override
+    public boolean prepare(long index, ByteString command, Object context) {
+        return prepared;
+    }
+
+    @Override
     public void apply(long index, long term, ByteString command, Object context) {
         GroupHistory.checkCondition(!closed, "node " + node + " applied " + index + " to a closed machine");
         history.checkSuccessor(lastIndex, index);
@@ -73,7 +79,7 @@ final class DigestMachine implements StateMachine {
     }
 
     @Override
-    public void saveCheckpoint() {
+    public void saveChanges() {
         if (lastIndex > 0) {
             ByteBuffer summary = ByteBuffer.allocate(3 * Long.BYTES);
             store.put(

@@ -81,7 +81,7 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
-    public void saveCheckpoint() {
+    public void saveChanges() {
         state.saveCheckpoint();
     }
 

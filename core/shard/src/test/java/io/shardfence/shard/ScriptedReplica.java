@@ -70,4 +70,40 @@ final class ScriptedReplica implements Replica {
     public boolean hasTargetMembers() {
         return true;
     }
+
+    @Override
+    public List<Integer> getVoters() {
+        return List.of(1);
+    }
+
+    @Override
+    public List<Integer> getMembers() {
+        return getVoters();
+    }
+
+    @Override
+    public boolean isAlive(int node) {
+        return true;
+    }
+
+    @Override
+    public void resumeApplying() {}
+
+    @Override
+    public void requestRebuild() {
+        throw new UnsupportedOperationException("a group of one replica has no peer to rebuild from");
+    }
+
+    @Override
+    public long getDurableAppliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public long getRetainedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public void requestStateFlush() {}
 }

@@ -1,0 +1,54 @@
+package io.shardfence.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ApplyingTest {
+    private final TestCluster cluster = TestCluster.createFormed(3);
+
+    @Test
+    void pausedLeaderAppliesWithTheProposalContextAfterResuming() {
+        DigestMachine machine = cluster.getMachine(1);
+        machine.prepared = false;
+        DigestMachine.Proposal proposal = machine.proposeCommand(16);
+        cluster.waitUntil(() -> cluster.getMachine(2).lastIndex > machine.lastIndex);
+        machine.prepared = true;
+        cluster.scheduler.runFor(100);
+        assertThat(proposal.applied).isFalse();
+
+        machine.replica.resumeApplying();
+        cluster.waitUntil(() -> proposal.applied);
+
+        assertThat(cluster.getElectionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void leaderThatStaysPausedHandsOverToTheVoterThatIsAhead() {
+        cluster.getMachine(1).prepared = false;
+        cluster.getMachine(2).prepared = false;
+        cluster.getMachine(1).proposeCommand(16);
+
+        assertThat(cluster.waitForLeaderOtherThan(1).id).isEqualTo(3);
+    }
+
+    @Test
+    void retainedIndexWaitsForTheFlushOfEveryMember() {
+        cluster.scheduler.runFor(10_000);
+        cluster.getMachine(3).prepared = false;
+        cluster.commitCommands(5);
+        long index = cluster.getMachine(1).lastIndex;
+        cluster.getReplica(1).requestStateFlush();
+        cluster.getReplica(2).requestStateFlush();
+        cluster.scheduler.runFor(1_500);
+        assertThat(cluster.getReplica(2).getDurableAppliedIndex()).isEqualTo(index);
+        assertThat(cluster.getReplica(2).getRetainedIndex()).isEqualTo(index - 5);
+
+        cluster.getMachine(3).prepared = true;
+        cluster.getReplica(3).resumeApplying();
+        cluster.getReplica(3).requestStateFlush();
+        cluster.scheduler.runFor(1_500);
+
+        assertThat(cluster.getReplica(2).getRetainedIndex()).isEqualTo(index);
+    }
+}
