@@ -1,5 +1,7 @@
 package io.shardfence.cli;
 
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.api.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +82,21 @@ class MembershipCommandsTest {
         assertThat(waiting.get("remedy").asText()).contains("coordinator-1", "recover --trust-disks");
         assertThat(overHttp.at("/waiting_groups/0")).isEqualTo(waiting);
         assertThat(cluster.runJson(0, "status").at("/holds/0/stop_id").asText()).isEqualTo("before");
+    }
+
+    @Test
+    void auditHasStepDownsAndRecoveriesEvenOfANodeThatDiedBeforeAnyCoordinatorRan() throws IOException {
+        cluster.runJson(0, "step-down");
+        List.of("coordinator-1", "coordinator-2", "coordinator-3").forEach(cluster::killNode);
+        cluster.sendPost("server-1", "/v1/recover", "{\"trust_disks\":true,\"caller\":\"alice\"}").expectJson(200);
+        cluster.killNode("server-1");
+
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+
+        TestCluster.waitUntil("the audit has the recovery", () -> cluster.runCli("audit").out().contains("trust_disks"));
+        assertThat(cluster.runCli("audit").out())
+                .containsPattern(System.getProperty("user.name") + "@127.0.0.1 +ok +step_down \\{\"leader\":\"coordinator-")
+                .containsPattern("alice@127.0.0.1 +ok +trust_disks \\{\"node\":\"server-1\"");
     }
 
     @Test

@@ -48,6 +48,35 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void plainStartReleasesOneStopAndAllReleasesTheRest() {
+        for (String id : new String[] {"one", "two", "three"}) {
+            CLUSTER.runJson(0, "stop", "--id", id);
+        }
+        CLUSTER.runJson(0, "stop", "--id", "named", "--hold", "upgrade");
+
+        assertThat(CLUSTER.runJson(0, "start").at("/outcome/released").toString()).isEqualTo("[\"three\"]");
+        assertThat(CLUSTER.runJson(0, "start", "--all").at("/outcome/released").toString()).isEqualTo("[\"one\",\"two\"]");
+        assertThat(CLUSTER.runCli("start").expectExitCode(3).err()).contains("start --stop-id named");
+        CLUSTER.runJson(2, "start", "--all", "--stop-id", "named");
+        CLUSTER.runJson(0, "start", "--hold", "upgrade");
+    }
+
+    @Test
+    void settingThatIsNotGivenDoesNotChange() {
+        String node = CLUSTER.getFirstServer().name();
+        CLUSTER.runJson(0, "balancer", "set", "--windows", "01:00-02:00", "--time-zone", "Asia/Tokyo");
+
+        CLUSTER.runJson(0, "balancer", "set", "--windows", "03:00-04:00");
+        assertThat(CLUSTER.runCli("balancer", "show").out()).contains("03:00-04:00 Asia/Tokyo");
+        CLUSTER.runJson(0, "balancer", "set", "--time-zone", "Europe/Berlin");
+        assertThat(CLUSTER.runCli("balancer", "show").out()).contains("03:00-04:00 Europe/Berlin");
+        CLUSTER.sendPost(node, "/v1/settings", "{\"id\":\"zone\",\"schedule\":{\"time_zone\":\"UTC\"}}");
+        assertThat(CLUSTER.runCli("balancer", "show").out()).contains("03:00-04:00 UTC");
+        CLUSTER.runJson(0, "balancer", "set", "--windows", "always");
+        assertThat(CLUSTER.runCli("balancer", "show").out()).contains("always");
+    }
+
+    @Test
     void statusEscapesTheReasonAndNamesTheReleasingCommand() {
         CliResult stop = CLUSTER.runCli("stop", "--reason", "a\033[2J\nHolds: none");
         String id = stop.expectExitCode(0).err().strip().replace("id: ", "");

@@ -64,7 +64,7 @@ public final class BalancerCommand extends CommandGroup {
                 description = "The daily windows in which the balancer begins moves, or 'always'.")
         private @Nullable List<String> windows;
 
-        @Option(names = "--time-zone", paramLabel = "ZONE", description = "The zone of --windows (default: UTC).")
+        @Option(names = "--time-zone", paramLabel = "ZONE", description = "The time zone of the windows (at first: UTC).")
         private @Nullable String timeZone;
 
         @Option(
@@ -88,6 +88,9 @@ public final class BalancerCommand extends CommandGroup {
                 throw new IllegalArgumentException("give at least one setting; see `shardfence balancer set --help`");
             }
             Command.Builder command = Command.newBuilder().setUpdateSettings(settings);
+            if (timeZone != null && windows == null) {
+                command.setKeepWindows(true);
+            }
             return reportReply(submitCommand(admin, "settings", command), () -> "Changed the settings.");
         }
 
@@ -107,10 +110,13 @@ public final class BalancerCommand extends CommandGroup {
             }
             if (windows != null) {
                 settings.getScheduleBuilder()
-                        .addAllWindows(windows.equals(List.of("always")) ? List.of() : windows)
-                        .setTimeZone(timeZone == null ? "UTC" : timeZone);
-            } else if (timeZone != null) {
-                throw new IllegalArgumentException("--time-zone needs --windows");
+                        .addAllWindows(windows.equals(List.of("always")) ? List.of() : windows);
+            }
+            if (timeZone != null) {
+                if (timeZone.isEmpty()) {
+                    throw new IllegalArgumentException("--time-zone must not be empty");
+                }
+                settings.getScheduleBuilder().setTimeZone(timeZone);
             }
             return settings.build();
         }

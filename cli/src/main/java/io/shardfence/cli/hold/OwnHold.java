@@ -37,6 +37,8 @@ public final class OwnHold implements AutoCloseable {
     public void placeHold() {
         CommandReply reply = admin.stop(stopId, stop);
         stopRecorded = isRecorded(reply.getOutcome());
+        // A refusal that is definite but not recorded, such as of the token, means that no attempt placed the hold.
+        released = !stopRecorded && reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
         if (reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             throw new AdminException(reply.getOutcome());
         } else if (!reply.getSafeToSnapshot()) {
@@ -47,9 +49,12 @@ public final class OwnHold implements AutoCloseable {
     /** Releases the hold, and throws AdminException unless that proves that it was in effect until now. */
     public void releaseUnbrokenHold() {
         Outcome outcome = admin.releaseStop(getStartId(), stopId).getOutcome();
-        released = isDefinite(outcome);
-        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
-            throw released ? createBrokenHoldFailure() : new AdminException(outcome);
+        released = Outcomes.isRecorded(outcome);
+        if (!released) {
+            // The stop has taken effect, so even a refused token leaves the command's outcome open.
+            throw new AdminException(outcome.toBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_RETRYABLE).build());
+        } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            throw createBrokenHoldFailure();
         }
     }
 
@@ -68,7 +73,7 @@ public final class OwnHold implements AutoCloseable {
         Outcome outcome = admin.withTimeout(CLEANUP_TIMEOUT)
                 .releaseStop(getStartId(), stopId)
                 .getOutcome();
-        released = outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK || (stopRecorded && isDefinite(outcome));
+        released = outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK || (stopRecorded && Outcomes.isRecorded(outcome));
         notices.accept(
                 released
                         ? "released the hold of stop " + stopId
@@ -82,12 +87,8 @@ public final class OwnHold implements AutoCloseable {
         return stopId + "-start";
     }
 
-    private static boolean isDefinite(Outcome outcome) {
-        return outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
-    }
-
     private static boolean isRecorded(Outcome stopOutcome) {
-        return isDefinite(stopOutcome) || stopOutcome.getBlockersCount() > 0;
+        return Outcomes.isRecorded(stopOutcome) || stopOutcome.getBlockersCount() > 0;
     }
 
     private AdminException createBrokenHoldFailure() {

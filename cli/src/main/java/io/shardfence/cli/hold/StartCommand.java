@@ -1,5 +1,6 @@
 package io.shardfence.cli.hold;
 
+import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.HoldText;
@@ -11,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(description = "Release holds. Moves resume when none remains.")
+@Command(description = {"Release one default hold: your own newest, or else the newest. Exit 3 if there is none.", "Moves resume when no hold remains."})
 public final class StartCommand extends ChangeCommand {
     @Option(
             names = "--hold",
             paramLabel = "NAME",
-            description = "Release the current holds of this name (default: default).")
+            description = "Release every current hold of this name.")
     private @Nullable String hold;
 
     @Option(
@@ -25,19 +26,29 @@ public final class StartCommand extends ChangeCommand {
             description = "Release only this stop. Exit code 0 shows that its hold was unbroken.")
     private @Nullable String stopId;
 
+    @Option(names = "--all", description = "Release every current default hold.")
+    private boolean all;
+
     @Override
     protected int runCommand(AdminClient admin) {
         CommandReply reply = releaseHolds(admin);
-        return reportReply(reply, () -> describeOutcome(reply.getOutcome()));
+        int exitCode = reportReply(reply, () -> describeOutcome(reply.getOutcome()));
+        if (exitCode != ExitCodes.OK && !isJson() && reply.getOutcome().getRemainingHoldsCount() > 0) {
+            getErr().println(describeRemainingHolds(reply.getOutcome()));
+        }
+        return exitCode;
     }
 
     private CommandReply releaseHolds(AdminClient admin) {
         if (stopId == null) {
+            if (hold == null && !all) {
+                return admin.start(getId("start"));
+            }
             String name = hold == null ? Defaults.HOLD_NAME : StopOptions.requireNotEmpty("--hold", hold);
             return admin.start(getId("start"), name);
         }
-        if (hold != null) {
-            throw new IllegalArgumentException("--hold and --stop-id are mutually exclusive");
+        if (hold != null || all) {
+            throw new IllegalArgumentException((all ? "--all" : "--hold") + " and --stop-id are mutually exclusive");
         }
         return admin.releaseStop(getId("start"), stopId);
     }
@@ -49,7 +60,11 @@ public final class StartCommand extends ChangeCommand {
         if (outcome.getRemainingHoldsCount() == 0) {
             return released + " No hold remains, so chunks may move.";
         }
-        return released + " Still stopped by " + Text.formatCount(outcome.getRemainingHoldsCount(), "hold") + ":\n"
+        return released + " " + describeRemainingHolds(outcome);
+    }
+
+    private String describeRemainingHolds(Outcome outcome) {
+        return "Still stopped by " + Text.formatCount(outcome.getRemainingHoldsCount(), "hold") + ":\n"
                 + HoldText.describeHolds(outcome.getRemainingHoldsList(), outcome.getTimeUs(), this::formatCommand);
     }
 }

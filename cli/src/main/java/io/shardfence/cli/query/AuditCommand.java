@@ -43,7 +43,7 @@ public final class AuditCommand extends ClusterCommand {
 
     private static String describeArguments(Command command) {
         return ProtoTrees.toTree(command).entrySet().stream()
-                .filter(field -> !AdminRoute.COMMAND_FIELDS.contains(field.getKey()))
+                .filter(field -> field.getValue() instanceof Message)
                 .map(field -> field.getKey() + " " + Json.formatText(omitUnsetFields(field.getValue())))
                 .collect(Collectors.joining());
     }
@@ -54,6 +54,7 @@ public final class AuditCommand extends ClusterCommand {
         }
         Map<String, @Nullable Object> fields = ProtoTrees.toTree(message);
         fields.values().removeIf(value -> value == null || value.equals(""));
+        fields.replaceAll((name, value) -> omitUnsetFields(value));
         return fields;
     }
 }

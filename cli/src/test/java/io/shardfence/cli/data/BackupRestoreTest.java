@@ -1,5 +1,10 @@
 package io.shardfence.cli.data;
 
+import io.shardfence.fakes.Commands;
+import redis.clients.jedis.Jedis;
+import io.shardfence.api.data.KeyPage;
+import io.shardfence.api.local.LocalCluster;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,7 +71,9 @@ class BackupRestoreTest {
                     .isInstanceOf(IOException.class);
         }
         Files.move(hidden, file);
-        assertThat(getHoldNames(TARGET)).containsExactly(Restore.HOLD_NAME);
+        TARGET.getLocalCluster().killNodes();
+        LocalCluster.startCluster(TARGET.getDirectory(), LocalClusterOptions.DEFAULT);
+        expectUnfinishedRestore();
 
         assertThat(TARGET.runJson(0, "restore", directory.toString())
                         .get("result")
@@ -85,6 +92,18 @@ class BackupRestoreTest {
         assertThat(TARGET.runJson(3, "restore", directory.toString()).toString())
                 .contains("key1");
         assertThat(TestRows.readRows(TARGET)).containsEntry("key1", "newer");
+    }
+
+    @Test
+    void abandonedRestoreLetsTheClusterServeAgain() {
+        SOURCE.runJson(3, "restore", "--abandon");
+        SOURCE.getAdmin().executeCommand(Commands.createRestoreBegin("begin", "lost-backup", 0));
+        SOURCE.runJson(3, "backup", "--output", directory.toString());
+
+        SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon");
+
+        assertThat(TestRows.readRows(SOURCE)).isEqualTo(ROWS);
+        assertThat(SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon").get("replayed").asBoolean()).isTrue();
     }
 
     @Test
@@ -161,6 +180,25 @@ class BackupRestoreTest {
         assertThat(kept).hasSize(1);
         assertThat(BackupSet.verifyDirectory(kept[0].toPath()).getRowCount()).isEqualTo(ROWS.size());
         assertThat(getHoldNames(SOURCE)).isEmpty();
+    }
+
+    private void expectUnfinishedRestore() throws IOException {
+        String cause = "a restore is running or was interrupted";
+        byte[] key = "key1".getBytes(UTF_8);
+        try (ShardfenceClient client = TestRows.connectClient(TARGET)) {
+            assertThatThrownBy(client.get(key)::join).hasMessageContaining(cause);
+            assertThatThrownBy(client.setIfAbsent(key, key)::join).hasMessageContaining(cause);
+            assertThatThrownBy(client.scanKeys(KeyPage.FIRST, 1)::join).hasMessageContaining(cause);
+        }
+        try (Jedis redis = new Jedis(TARGET.getFirstServer().host(), TARGET.getFirstServer().respPort())) {
+            assertThatThrownBy(() -> redis.get(key)).hasMessageContaining(cause);
+            assertThatThrownBy(() -> redis.scan("0")).hasMessageContaining(cause);
+        }
+        assertThat(TARGET.runCli("status").out()).contains(cause);
+        assertThat(TARGET.runJson(3, "backup", "--output", directory + "/partial").toString()).contains(cause);
+        String otherBackup = directory + "/other";
+        SOURCE.runJson(0, "backup", "--output", otherBackup);
+        assertThat(TARGET.runJson(3, "restore", otherBackup).toString()).contains("another backup");
     }
 
     private void runSnapshot(int expectedExitCode, int shard) {

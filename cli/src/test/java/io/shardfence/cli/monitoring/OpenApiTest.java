@@ -43,6 +43,9 @@ class OpenApiTest {
         sendPost(200, "/v1/shards", "{'id':'f','count':1}");
         sendPost(200, "/v1/recover", "{'trust_disks':true}");
         sendPost(404, "/v1/nodes", "{'id':'g','remove':'absent'}");
+        sendPost(200, "/v1/restore/begin", "{'id':'r1','backup':'b','source':'/backups/b'}");
+        sendPost(409, "/v1/restore/finish", "{'id':'r2','version':7}");
+        sendPost(200, "/v1/restore/abandon", "{'id':'r3','version':1}");
         for (Map.Entry<String, JsonNode> path : description.get("paths").properties()) {
             if (path.getValue().has("get")) {
                 String query = path.getKey().equals("/v1/routes") ? "?start=0&end=12" : "";

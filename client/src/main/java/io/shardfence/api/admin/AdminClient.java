@@ -112,7 +112,15 @@ public final class AdminClient implements AutoCloseable {
         return executeCommand(Command.newBuilder().setId(id).setStop(stop).build());
     }
 
-    /** Reads the holds named {@code hold} and releases only those, so that a delay cannot release a newer stop. */
+    /** Releases one default hold: this user's newest, or else the newest. It is rejected if there is none. */
+    public CommandReply start(String id) {
+        return start(id, "");
+    }
+
+    /**
+     * Releases every hold named {@code hold}, or with an empty name one default hold. It reads the holds first and
+     * considers only those, so that a delay cannot release a newer stop.
+     */
     public CommandReply start(String id, String hold) {
         long startNs = System.nanoTime();
         AdminReply status = sendRequest(createStatusRequest().build());
@@ -165,7 +173,7 @@ public final class AdminClient implements AutoCloseable {
         Command.Builder stamped =
                 command.toBuilder().setInvocation(ThreadLocalRandom.current().nextLong());
         if (command.getCaller().isEmpty()) {
-            stamped.setCaller(System.getProperty("user.name"));
+            stamped.setCaller(getUserName());
         }
         return sendRequest(AdminRequest.newBuilder().setCommand(stamped).build())
                 .getCommand();
@@ -177,7 +185,7 @@ public final class AdminClient implements AutoCloseable {
         // This hedged query moves a responsive coordinator to the front of the rotation.
         getStatus();
         return withElapsedTime(startNs)
-                .runQuery(AdminRequest.newBuilder().setStepDown(StepDownRequest.getDefaultInstance()))
+                .runQuery(AdminRequest.newBuilder().setStepDown(StepDownRequest.newBuilder().setCaller(getUserName())))
                 .getStepDown();
     }
 
@@ -264,7 +272,7 @@ public final class AdminClient implements AutoCloseable {
         return (RecoverReply) runExchange(
                 new NodeRotation(List.of(node)),
                 new MessageExchange(
-                        "POST", HttpApi.RECOVER_PATH, Map.of("trust_disks", true), RecoverReply.getDefaultInstance()));
+                        "POST", HttpApi.RECOVER_PATH, Map.of("trust_disks", true, "caller", getUserName()), RecoverReply.getDefaultInstance()));
     }
 
     /** Sends any request and throws nothing: a failed query has {@code error}. See {@link Outcomes#getOutcome}. */
@@ -295,6 +303,10 @@ public final class AdminClient implements AutoCloseable {
 
     private AdminClient withElapsedTime(long startNs) {
         return withTimeout(timeout.minusNanos(System.nanoTime() - startNs));
+    }
+
+    private static String getUserName() {
+        return System.getProperty("user.name");
     }
 
     private static AdminRequest.Builder createStatusRequest() {

@@ -39,6 +39,11 @@ record AdminExchange(AdminRequest request) implements Exchange<AdminReply> {
     }
 
     @Override
+    public boolean changesState() {
+        return request.hasCommand() || request.hasStepDown();
+    }
+
+    @Override
     public boolean isIdempotent() {
         return !request.hasStepDown();
     }

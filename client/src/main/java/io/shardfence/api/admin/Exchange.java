@@ -14,6 +14,9 @@ interface Exchange<T> {
 
     T createFailure(Outcome outcome);
 
+    /** Returns whether an attempt without a definite reply may have changed anything. */
+    boolean changesState();
+
     /** Returns false if executing the request twice differs from executing it once. */
     boolean isIdempotent();
 }

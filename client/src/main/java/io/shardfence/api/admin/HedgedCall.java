@@ -1,5 +1,9 @@
 package io.shardfence.api.admin;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call with all of its attempts, at most one in flight to each node. The next node is tried at once after a
  * failure, and after {@link #HEDGE_DELAY_NS} of silence. The first definite reply wins.
+ *
+ * <p>A node that refuses the token speaks only for itself, because nodes learn a new token one by one. That refusal is
+ * the result only if no attempt at another node can take effect.
  */
 final class HedgedCall<T> {
     private static final long HEDGE_DELAY_NS = MILLISECONDS.toNanos(40);
@@ -45,9 +52,14 @@ final class HedgedCall<T> {
     private long nextAttemptNs = System.nanoTime();
     private int failureCount;
     private Attempt<T> bestFailure;
+    private final Set<NodeEntry> pendingNodes = new HashSet<>();
+    private final Set<NodeEntry> triedNodes = new HashSet<>();
+    private @Nullable Attempt<T> denial;
 
     /** How far an attempt got. A later constant explains a failure better. */
     private enum Progress {
+        /** The node refused the token. */
+        DENIED,
         NOT_SENT,
         NO_REPLY,
         REPLIED,
@@ -74,6 +86,11 @@ final class HedgedCall<T> {
     T awaitReply() {
         NodeEntry firstTarget = idleNodes.element();
         for (Attempt<T> attempt = awaitAttempt(); attempt != null; attempt = awaitAttempt()) {
+            if (attempt.progress() == Progress.DENIED) {
+                denial = attempt;
+                nextAttemptNs = System.nanoTime();
+                continue;
+            }
             if (exchange.getOutcome(attempt.reply()).getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
                 rotation.recordReply(firstTarget, attempt.node(), attempt.leaderId());
                 return attempt.reply();
@@ -85,27 +102,47 @@ final class HedgedCall<T> {
         }
         // A node that is still silent explains the failure better than another node's refused connection.
         for (NodeEntry node : rotation.getNodes()) {
-            if (bestFailure.progress() == Progress.NOT_SENT && !idleNodes.contains(node)) {
+            if (bestFailure.progress() == Progress.NOT_SENT && pendingNodes.contains(node)) {
                 bestFailure = createFailure(node, Progress.NO_REPLY, "the timeout expired");
             }
         }
-        return bestFailure.reply();
+        return denial == null ? bestFailure.reply() : explainDenial(denial);
+    }
+
+    private T explainDenial(Attempt<T> denied) {
+        if (bestFailure.progress() == Progress.NOT_SENT || (!exchange.changesState() && bestFailure.progress() == Progress.NO_REPLY)) {
+            return denied.reply();
+        }
+        Outcome unknown = exchange.getOutcome(bestFailure.reply());
+        return exchange.createFailure(unknown.toBuilder()
+                .setReason(unknown.getReason() + "; " + denied.node().name() + " refused the token: "
+                        + exchange.getOutcome(denied.reply()).getReason())
+                .build());
+    }
+
+    /** Returns whether every node has either refused the token or been unreachable, and at least one the former. */
+    private boolean isDeniedEverywhere() {
+        return denial != null
+                && pendingNodes.isEmpty()
+                && triedNodes.size() == nodeCount
+                && bestFailure.progress() == Progress.NOT_SENT;
     }
 
     /** Starts attempts as they become due. Returns the next that finishes, or null if none can before the deadline. */
     private @Nullable Attempt<T> awaitAttempt() {
         try {
             for (long nowNs = System.nanoTime(); nowNs - deadlineNs < 0; nowNs = System.nanoTime()) {
-                boolean isInFlight = idleNodes.size() < nodeCount;
+                boolean isInFlight = !pendingNodes.isEmpty();
                 boolean canSend = !idleNodes.isEmpty()
                         && (exchange.isIdempotent() || !isInFlight)
                         && deadlineNs - nextAttemptNs > replyMarginNs
                         && deadlineNs - nowNs > replyMarginNs;
-                if (!canSend && !isInFlight) {
+                if ((!canSend && !isInFlight) || isDeniedEverywhere()) {
                     return null;
                 }
                 Attempt<T> attempt = finishedAttempts.poll((canSend ? nextAttemptNs : deadlineNs) - nowNs, NANOSECONDS);
                 if (attempt != null) {
+                    pendingNodes.remove(attempt.node());
                     return attempt;
                 }
                 if (canSend) {
@@ -122,6 +159,8 @@ final class HedgedCall<T> {
         long remainingNs = deadlineNs - System.nanoTime();
         HttpCall call = exchange.encodeCall(clampMillis(remainingNs - replyMarginNs, HttpApi.MAX_TIMEOUT_MS));
         int socketTimeoutMs = clampMillis(remainingNs, 2 * HttpApi.MAX_TIMEOUT_MS);
+        pendingNodes.add(node);
+        triedNodes.add(node);
         executor.execute(() -> finishedAttempts.add(runAttempt(node, call, socketTimeoutMs)));
         nextAttemptNs = System.nanoTime() + HEDGE_DELAY_NS;
     }
@@ -131,10 +170,13 @@ final class HedgedCall<T> {
             HttpConnector.Response response =
                     connector.sendRequest(node, call, exchange.isIdempotent(), socketTimeoutMs);
             T reply = exchange.decodeReply(response.status(), response.body());
+            if (response.status() == HTTP_UNAUTHORIZED || response.status() == HTTP_FORBIDDEN) {
+                return new Attempt<>(node, Progress.DENIED, reply, 0);
+            }
             boolean hasBlockers = exchange.getOutcome(reply).getBlockersCount() > 0;
             return new Attempt<>(
                     node, hasBlockers ? Progress.REPLIED_WITH_BLOCKERS : Progress.REPLIED, reply, response.leaderId());
-        } catch (ConnectException e) {
+        } catch (HttpConnector.NotSentException e) {
             return createFailure(node, Progress.NOT_SENT, e.getMessage());
         } catch (IOException | InvalidInputException e) {
             return createFailure(node, Progress.NO_REPLY, e.getMessage());

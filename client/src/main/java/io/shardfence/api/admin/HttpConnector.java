@@ -28,6 +28,15 @@ final class HttpConnector {
     @SuppressWarnings("ArrayRecordComponent")
     record Response(int status, int leaderId, byte[] body) {}
 
+    /** No byte of the request has reached a node of this cluster. */
+    static final class NotSentException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        NotSentException(@Nullable String message) {
+            super(message);
+        }
+    }
+
     HttpConnector(ClusterFile clusterFile) {
         clusterId = clusterFile.clusterId();
         Credentials credentials = clusterFile.getCredentials();
@@ -50,17 +59,29 @@ final class HttpConnector {
                 // Unless it streams the body, the JDK resends a request whose connection closes before the response.
                 connection.setFixedLengthStreamingMode(body.length);
             }
+            connectToNode(connection);
             try (OutputStream output = connection.getOutputStream()) {
                 output.write(body);
             }
+        } else {
+            connectToNode(connection);
         }
         int status = connection.getResponseCode();
         try (InputStream input = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
             byte[] body = input == null ? new byte[0] : input.readAllBytes();
             if (status == HTTP_MISDIRECTED_REQUEST) {
-                throw new IOException("the port belongs to a node of another cluster");
+                throw new NotSentException("the port belongs to a node of another cluster");
             }
             return new Response(status, connection.getHeaderFieldInt(HttpApi.LEADER_HEADER, 0), body);
+        }
+    }
+
+    /** A refused connection after this step belongs to the JDK's resend, so the node may have had the request. */
+    private static void connectToNode(HttpURLConnection connection) throws NotSentException {
+        try {
+            connection.connect();
+        } catch (IOException e) {
+            throw new NotSentException(e.getMessage());
         }
     }
 

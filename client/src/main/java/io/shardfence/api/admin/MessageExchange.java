@@ -39,6 +39,11 @@ record MessageExchange(String method, PathTemplate path, Map<String, ?> fields, 
     }
 
     @Override
+    public boolean changesState() {
+        return method.equals("POST");
+    }
+
+    @Override
     public boolean isIdempotent() {
         return true;
     }

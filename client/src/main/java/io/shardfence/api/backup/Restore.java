@@ -4,24 +4,27 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.wire.Outcome;
-import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.wire.StatusReply;
-import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
 
 /**
- * Loads a backup into an empty cluster with any number of shards and chunks.
- *
- * <p>A restore runs between a stop and a start whose ids derive from the backup's contents. The coordinator records
- * command ids for good, so a stop without its start marks an interrupted restore, which any machine can resume.
+ * Loads a backup into an empty cluster with any number of shards and chunks. From its first row until its last, the
+ * shards serve nobody else, also if this process dies. Any machine can resume it.
  */
 public final class Restore {
-    public static final String HOLD_NAME = "restore";
+    private static final int MAX_SOURCE_LENGTH = 1_024;
 
     private final AdminClient admin;
-    private final ShardfenceClient client;
     private final BackupSet backup;
+    private final String id = "restore-" + UUID.randomUUID();
 
     /** What a successful restore had to do. */
     public enum Result {
@@ -31,85 +34,98 @@ public final class Restore {
         ALREADY_RESTORED
     }
 
-    private Restore(AdminClient admin, ShardfenceClient client, BackupSet backup) {
+    private Restore(AdminClient admin, BackupSet backup) {
         this.admin = admin;
-        this.client = client;
         this.backup = backup;
     }
 
     /**
      * Blocks until the cluster holds exactly the rows of {@code backup}. It never overwrites or deletes a row.
      *
-     * @throws AdminException {@code rejected} if the cluster holds other rows; after {@code retryable}, call it again
+     * @throws AdminException {@code rejected} if the cluster holds other rows or the unfinished restore of another
+     *     backup; after {@code retryable}, call it again
      */
     public static Result restoreBackup(AdminClient admin, ShardfenceClient client, BackupSet backup)
             throws IOException, InterruptedException {
-        return new Restore(admin, client, backup).runRestore();
+        return new Restore(admin, backup).runRestore(client);
     }
 
-    private Result runRestore() throws IOException, InterruptedException {
-        // The same backup may have been restored before, into this cluster, which was then emptied.
-        int generation = 0;
-        while (isRecorded(getStartId(generation))) {
-            generation++;
-        }
-        boolean resuming = isRecorded(getStopId(generation));
-        if (resuming || !KeyCounter.hasMoreKeysThan(client, 0)) {
-            loadRows(generation, resuming);
-            return resuming ? Result.RESUMED : Result.RESTORED;
-        } else if (generation == 0) {
-            throw Failures.createRejected("the cluster is not empty; restore only into a cluster without rows");
-        }
-        RowLoader.compareRows(client, backup);
-        requireNoOtherRows();
-        return Result.ALREADY_RESTORED;
+    /** Ends the unfinished restore, so that the cluster serves the rows that it has. Rejected if there is none. */
+    public static CommandReply abandonRestore(AdminClient admin, String id) {
+        Command.Builder abandon = Command.newBuilder().setId(id);
+        abandon.getAbandonRestoreBuilder().setVersion(admin.getStatus().getRestore().getVersion());
+        return admin.executeCommand(abandon.build());
     }
 
-    private void loadRows(int generation, boolean resuming) throws IOException, InterruptedException {
-        StopCommand stop = StopCommand.newBuilder()
-                .setHold(HOLD_NAME)
-                .setReason("a restore is running, or was interrupted and must be run again")
-                .build();
-        Failures.requireOk(admin.stop(getStopId(generation), stop).getOutcome());
+    private Result runRestore(ShardfenceClient client) throws IOException, InterruptedException {
         StatusReply status = admin.getStatus();
-        RowLoader.writeMissingRows(
-                client,
-                backup,
-                ShardBoundaries.readBoundaries(client, status.getShardCount(), new ChunkSpace(status.getChunkCount())));
-        if (resuming) {
-            requireNoOtherRows();
+        RestoreRecord latest = status.getRestore();
+        // Version 0.2.0 marked an unfinished restore by a hold.
+        List<String> markerStopIds = status.getHoldsList().stream()
+                .map(Hold::getStopId)
+                .filter(stopId -> stopId.startsWith("restore-" + backup.getDigest()))
+                .toList();
+        boolean resuming = Restores.isUnfinished(latest) || !markerStopIds.isEmpty();
+        if (!resuming && KeyCounter.hasMoreKeysThan(client, 0)) {
+            if (latest.getState() != RestoreState.RESTORE_STATE_FINISHED || !latest.getBackup().equals(backup.getDigest())) {
+                throw createNotEmptyFailure();
+            }
+            RowLoader.compareRows(client, backup);
+            requireNoOtherRows(client);
+            return Result.ALREADY_RESTORED;
         }
-        Outcome release =
-                admin.releaseStop(getStartId(generation), getStopId(generation)).getOutcome();
-        // The hold only spares the load from moves, so it does not matter if an operator released it first.
-        if (release.getStatus() != OutcomeStatus.OUTCOME_STATUS_REJECTED) {
-            Failures.requireOk(release);
+        long token = beginRestore(latest.getVersion());
+        markerStopIds.forEach(stopId -> admin.releaseStop(stopId + "-end", stopId));
+        try (ShardfenceClient loader = client.connectForRestore(token)) {
+            loadRows(loader, token, resuming, status);
+        }
+        Command.Builder finish = Command.newBuilder().setId(id + "-finish");
+        finish.getFinishRestoreBuilder().setVersion(token);
+        requireSuccess(finish);
+        return resuming ? Result.RESUMED : Result.RESTORED;
+    }
+
+    /** Returns the restore token, once every shard requires it. */
+    private long beginRestore(long expectedVersion) {
+        String source = String.valueOf(backup.getSnapshots().get(0).path().toAbsolutePath().getParent());
+        Command.Builder begin = Command.newBuilder().setId(id);
+        begin.getBeginRestoreBuilder()
+                .setBackup(backup.getDigest())
+                .setSource(source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH)))
+                .setExpectedVersion(expectedVersion);
+        requireSuccess(begin);
+        return expectedVersion + 1;
+    }
+
+    private void loadRows(ShardfenceClient loader, long token, boolean resuming, StatusReply status)
+            throws IOException, InterruptedException {
+        if (!resuming && KeyCounter.hasMoreKeysThan(loader, 0)) {
+            // A client wrote between the first check and the fence. Nothing was loaded, so the cluster is whole.
+            Command.Builder abandon = Command.newBuilder().setId(id + "-abandon");
+            abandon.getAbandonRestoreBuilder().setVersion(token);
+            requireSuccess(abandon);
+            throw createNotEmptyFailure();
+        }
+        RowLoader.writeMissingRows(
+                loader,
+                backup,
+                ShardBoundaries.readBoundaries(loader, status.getShardCount(), new ChunkSpace(status.getChunkCount())));
+        if (resuming) {
+            requireNoOtherRows(loader);
         }
     }
 
-    private void requireNoOtherRows() throws IOException, InterruptedException {
+    private void requireNoOtherRows(ShardfenceClient client) throws IOException, InterruptedException {
         if (KeyCounter.hasMoreKeysThan(client, backup.getRowCount())) {
             throw Failures.createRejected("the cluster is not empty: it holds rows besides those of the backup");
         }
     }
 
-    private boolean isRecorded(String commandId) {
-        try {
-            Outcome outcome = admin.getOutcome(commandId).getOutcome();
-            return outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_NOT_FOUND;
-        } catch (AdminException e) {
-            if (e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_NOT_FOUND) {
-                return false;
-            }
-            throw e;
-        }
+    private void requireSuccess(Command.Builder command) {
+        Failures.requireOk(admin.executeCommand(command.build()).getOutcome());
     }
 
-    private String getStopId(int generation) {
-        return "restore-" + backup.getDigest() + "-" + generation;
-    }
-
-    private String getStartId(int generation) {
-        return getStopId(generation) + "-end";
+    private static AdminException createNotEmptyFailure() {
+        return Failures.createRejected("the cluster is not empty; restore only into a cluster without rows");
     }
 }

@@ -43,13 +43,15 @@ public final class ShardfenceClient implements AutoCloseable {
     private final RequestTracker tracker = new RequestTracker();
     private final EventLoopRuntime runtime;
     private final ClusterClient client;
+    private final ClusterFile file;
     private final long timeoutMs;
 
-    private ShardfenceClient(ClusterFile file, long timeoutMs) {
+    private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken) {
+        this.file = file;
         this.timeoutMs = timeoutMs;
         runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests("the client failed: " + cause));
         client = runtime.callOnEventLoop(
-                () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology()));
+                () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
         runtime.addEndpoint(client);
     }
 
@@ -63,7 +65,12 @@ public final class ShardfenceClient implements AutoCloseable {
         if (timeout.toMillis() < 1) {
             throw new IllegalArgumentException("timeout must be at least 1 ms, but is " + timeout);
         }
-        return new ShardfenceClient(file, timeout.toMillis());
+        return new ShardfenceClient(file, timeout.toMillis(), 0);
+    }
+
+    /** Opens another client, which the shards serve only during the restore whose token is {@code restoreToken}. */
+    public ShardfenceClient connectForRestore(long restoreToken) {
+        return new ShardfenceClient(file, timeoutMs, restoreToken);
     }
 
     public CompletableFuture<Optional<byte[]>> get(byte[] key) {

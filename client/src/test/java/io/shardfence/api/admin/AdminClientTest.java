@@ -35,6 +35,7 @@ class AdminClientTest {
             "{\"id\":\"a\",\"replayed\":false,"
                     + "\"outcome\":{\"status\":\"retryable\",\"blockers\":[{\"move\":7,\"shards\":[1]}]}}");
     private static final Reply NO_LEADER = new Reply(503, "{\"outcome\":{\"status\":\"retryable\"}}");
+    private static final Reply DENIED = new Reply(401, "{\"outcome\":{\"status\":\"rejected\",\"reason\":\"wrong token\"}}");
     private static final Reply SILENCE = new Reply(0, "");
 
     private final int basePort = Ports.findFreeRange(9);
@@ -72,6 +73,45 @@ class AdminClientTest {
                         .map(request -> request.body().get("invocation"))
                         .distinct())
                 .hasSize(1);
+    }
+
+    @Test
+    void refusedTokenIsTriedAtTheOtherCoordinators() throws IOException {
+        startCoordinator(0, request -> DENIED);
+        startCoordinator(1, request -> DENIED);
+        startCoordinator(2, request -> OK);
+
+        assertThat(admin.stop("a").getSafeToSnapshot()).isTrue();
+    }
+
+    @Test
+    void refusedTokenIsNotDefiniteWhileAnotherAttemptMayTakeEffect() throws IOException {
+        startCoordinator(0, request -> SILENCE);
+        startCoordinator(1, request -> DENIED);
+        startCoordinator(2, request -> DENIED);
+
+        CommandReply reply = admin.withTimeout(Duration.ofSeconds(2)).stop("a");
+
+        assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+    }
+
+    @Test
+    void refusedTokenIsNotDefiniteAfterAnAttemptWithAnUnknownOutcome() throws IOException {
+        startCoordinator(0, request -> requests.size() == 1 ? NO_LEADER : DENIED);
+
+        CommandReply reply = admin.withTimeout(Duration.ofSeconds(2)).stop("a");
+
+        assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+    }
+
+    @Test
+    void refusedTokenIsDefiniteIfNoOtherCoordinatorWasReached() throws IOException {
+        startCoordinator(1, request -> DENIED);
+
+        CommandReply reply = admin.stop("a");
+
+        assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_REJECTED);
+        assertThat(requests).hasSize(1);
     }
 
     @Test

@@ -51,6 +51,11 @@ public final class Outcomes {
         return reply.hasCommand() ? reply.getCommand().getOutcome() : reply.getError();
     }
 
+    /** Returns whether the coordinator log holds {@code outcome}, so that no attempt of its command can end otherwise. */
+    public static boolean isRecorded(Outcome outcome) {
+        return outcome.hasTimeUs();
+    }
+
     /** Returns whether {@code reply} replays a successful stop that a later start has released. */
     public static boolean isReleasedStop(CommandReply reply) {
         return reply.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK

@@ -58,7 +58,7 @@ final class AdminRequests {
             return;
         }
         pendingCount++;
-        new Call(request, timeoutMs, callback).sendAttempt();
+        new Call(stampInvocation(request), timeoutMs, callback).sendAttempt();
     }
 
     void onReply(AdminReply reply) {
@@ -75,6 +75,14 @@ final class AdminRequests {
                 attempt.call().scheduleRetry();
             }
         }
+    }
+
+    /** The coordinator refuses every attempt of an invocation once it has found one invalid. */
+    private AdminRequest stampInvocation(AdminRequest request) {
+        if (!request.hasCommand() || request.getCommand().getInvocation() != 0) {
+            return request;
+        }
+        return request.toBuilder().setCommand(request.getCommand().toBuilder().setInvocation(nextRequestId++)).build();
     }
 
     static AdminReply createRetryableReply(AdminRequest request, String reason) {

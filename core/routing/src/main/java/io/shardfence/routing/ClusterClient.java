@@ -29,14 +29,19 @@ public final class ClusterClient implements Endpoint {
     private final ShardQueries queries;
 
     public ClusterClient(Environment env, Topology seed) {
+        this(env, seed, 0);
+    }
+
+    /** With a {@code restoreToken} other than 0, shards serve the client only during that restore. */
+    public ClusterClient(Environment env, Topology seed, long restoreToken) {
         this.env = env;
         health = new PeerHealth(env.scheduler());
         admin = new AdminRequests(env, health);
         topology = new TopologyCache(env, admin, seed);
         RouteTable routes = new RouteTable(env, topology, admin);
         LeaderCache leaders = new LeaderCache(topology, health);
-        operations = new DataOperations(env, routes, leaders, health);
-        queries = new ShardQueries(env, routes, leaders, health);
+        operations = new DataOperations(env, routes, leaders, health, restoreToken);
+        queries = new ShardQueries(env, routes, leaders, health, restoreToken);
     }
 
     public Topology getTopology() {

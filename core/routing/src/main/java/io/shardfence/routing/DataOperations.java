@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Restores;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Environment;
@@ -46,6 +47,7 @@ final class DataOperations {
     private final RouteTable routes;
     private final LeaderCache leaders;
     private final PeerHealth health;
+    private final long restoreToken;
     private final RequestBatcher batcher;
     private final WriteConfirmations confirmations;
     private final SendWindows windows = new SendWindows(this::startOperation);
@@ -58,11 +60,12 @@ final class DataOperations {
     private long pendingBytes;
     private boolean sweepScheduled;
 
-    DataOperations(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health) {
+    DataOperations(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health, long restoreToken) {
         this.env = env;
         this.routes = routes;
         this.leaders = leaders;
         this.health = health;
+        this.restoreToken = restoreToken;
         this.batcher = new RequestBatcher(env);
         this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::isAwaited);
         this.session = env.random().nextLong();
@@ -233,6 +236,7 @@ final class DataOperations {
                         .setKey(operation.key)
                         .setValue(operation.value)
                         .setSession(session)
+                        .setRestoreToken(restoreToken)
                         .setSequence(operation.sequence)
                         .setSequenceFloor(pending.firstLongKey())
                         .setAttempt(operation.attempt)
@@ -297,6 +301,7 @@ final class DataOperations {
                 }
             }
             case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
+            case RESULT_CODE_RESTORE_FENCE -> failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
             case RESULT_CODE_INVALID -> failOperation(operation, Status.INVALID, "refused the request as invalid");
             default -> {
                 operation.ambiguousAttemptCount++;

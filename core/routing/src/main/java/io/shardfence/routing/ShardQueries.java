@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -23,14 +24,16 @@ final class ShardQueries {
     private final RouteTable routes;
     private final LeaderCache leaders;
     private final PeerHealth health;
+    private final long restoreToken;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private long nextRequestId;
 
-    ShardQueries(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health) {
+    ShardQueries(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health, long restoreToken) {
         this.env = env;
         this.routes = routes;
         this.leaders = leaders;
         this.health = health;
+        this.restoreToken = restoreToken;
         this.nextRequestId = env.random().nextLong();
     }
 
@@ -46,7 +49,7 @@ final class ShardQueries {
                     .defer(() -> callback.accept(QueryResult.createFailure(ResultCode.RESULT_CODE_OVERLOADED, reason)));
             return;
         }
-        Call call = new Call(node, query.setRequestId(nextRequestId++), timeoutMs, callback);
+        Call call = new Call(node, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
         calls.put(query.getRequestId(), call);
         call.sendAttempt();
     }
@@ -125,6 +128,7 @@ final class ShardQueries {
         void onReply(int peer, ShardQueryReply reply) {
             switch (reply.getCode()) {
                 case RESULT_CODE_OK -> finishCall(new QueryResult(reply, peer, ""));
+                case RESULT_CODE_RESTORE_FENCE -> failCall(reply.getCode(), Restores.describeRefusal(restoreToken));
                 case RESULT_CODE_INVALID -> failCall(reply.getCode(), "refused the query as invalid");
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
                 default -> {

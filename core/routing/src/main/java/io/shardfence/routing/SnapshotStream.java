@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -48,6 +49,8 @@ final class SnapshotStream {
                 failStream(
                         OutcomeStatus.OUTCOME_STATUS_INVALID,
                         "shard " + shard + " does not exist; the shards are 0 to " + (status.getShardCount() - 1));
+            } else if (Restores.isUnfinished(status.getRestore())) {
+                failStream(OutcomeStatus.OUTCOME_STATUS_REJECTED, Restores.UNFINISHED_REASON);
             } else if (stopIds.isEmpty()) {
                 failStream(
                         OutcomeStatus.OUTCOME_STATUS_REJECTED,

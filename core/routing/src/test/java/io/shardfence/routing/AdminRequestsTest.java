@@ -29,7 +29,9 @@ class AdminRequestsTest {
         Sent<AdminRequest> first = cluster.takeNext(cluster.adminRequests);
         Sent<AdminRequest> hedge = cluster.takeNext(cluster.adminRequests);
         assertThat(hedge.node()).isNotEqualTo(first.node());
-        assertThat(hedge.message().getCommand()).isEqualTo(STOP.getCommand());
+        assertThat(hedge.message().getCommand()).isEqualTo(first.message().getCommand());
+        assertThat(hedge.message().getCommand().getInvocation()).isNotZero();
+        assertThat(hedge.message().getCommand().toBuilder().clearInvocation().build()).isEqualTo(STOP.getCommand());
 
         cluster.sendAdminReply(first, createReply(Outcome.newBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_OK)));
         cluster.sendAdminReply(hedge, createReply(Outcome.newBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_OK)));

@@ -25,6 +25,7 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
     public static final List<String> COMMAND_FIELDS = List.of("id", "caller", "invocation");
 
     private static final String STOP_ID_FIELD = "stop_id";
+    private static final String SCHEDULE_FIELD = "schedule";
 
     /** Returns the value of {@code kind} that selects this route among those with its method and path. */
     public String getKind() {
@@ -60,7 +61,7 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
                 throw new InvalidInputException("field '" + name + "' is required");
             }
         }
-        // An unset variable in a script must not widen a start from one stop to every hold of a name.
+        // An unset variable in a script must not turn a start of its own stop into one of another's.
         if ("".equals(fields.get(STOP_ID_FIELD))) {
             throw new InvalidInputException("field '" + STOP_ID_FIELD + "' must not be empty");
         }
@@ -73,6 +74,10 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
         ProtoBinder.STRICT.bindFields(removeFields(fields, List.of(TIMEOUT_FIELD)), request);
         if (builders.get(1) instanceof Command.Builder command) {
             ProtoBinder.STRICT.bindFields(removeFields(fields, COMMAND_FIELDS), command);
+            // Protobuf cannot tell an absent list from an empty one, which removes the windows.
+            if (fields.get(SCHEDULE_FIELD) instanceof Map<?, ?> schedule && schedule.get("windows") == null) {
+                command.setKeepWindows(true);
+            }
         }
         ProtoBinder.STRICT.bindFields(fields, builders.get(fieldPath.size()));
         for (int depth = fieldPath.size() - 1; depth >= 0; depth--) {
@@ -96,6 +101,9 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
             fields.putAll(ProtoTrees.toTree(payload));
         }
         fields.remove(STOP_ID_FIELD, "");
+        if (request.getCommand().getKeepWindows()) {
+            fields.put(SCHEDULE_FIELD, Map.of("time_zone", request.getCommand().getUpdateSettings().getSchedule().getTimeZone()));
+        }
         if (request.getTimeoutMs() > 0) {
             fields.put(TIMEOUT_FIELD, request.getTimeoutMs());
         }

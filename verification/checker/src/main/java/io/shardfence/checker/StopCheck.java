@@ -28,6 +28,16 @@ final class StopCheck {
             window.stop().attempts().forEach(attempt -> checkSafeToSnapshot(window, attempt));
         }
         checkReleasedStops(commands);
+        commands.stream()
+                .filter(record -> record.command().isPlainStart())
+                .forEach(start -> start.findDecision().ifPresent(this::checkPlainStart));
+    }
+
+    private void checkPlainStart(CommandAttempt start) {
+        int expectedCount = start.outcome().status() == CommandOutcome.Status.OK ? 1 : 0;
+        if (start.outcome().releasedStops().size() != expectedCount) {
+            findings.addViolation(Promise.STOP, start + " must release exactly " + expectedCount + " stops");
+        }
     }
 
     /** The replay has checked that times ascend with versions, so the two neighbours of the stop's version suffice. */

@@ -1,5 +1,7 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.wire.EndRestoreCommand;
+import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -88,6 +90,21 @@ public final class Commands {
 
     public static Command createJobUpdate(String id, UpdateJobCommand.Builder update) {
         return Command.newBuilder().setId(id).setUpdateJob(update).build();
+    }
+
+    public static Command createRestoreBegin(String id, String backup, long expectedVersion) {
+        return Command.newBuilder()
+                .setId(id)
+                .setBeginRestore(BeginRestoreCommand.newBuilder().setBackup(backup).setExpectedVersion(expectedVersion))
+                .build();
+    }
+
+    public static Command createRestoreFinish(String id, long version) {
+        return Command.newBuilder().setId(id).setFinishRestore(EndRestoreCommand.newBuilder().setVersion(version)).build();
+    }
+
+    public static Command createRestoreAbandon(String id, long version) {
+        return Command.newBuilder().setId(id).setAbandonRestore(EndRestoreCommand.newBuilder().setVersion(version)).build();
     }
 
     public static Command createSettingsUpdate(String id, Settings.Builder settings) {

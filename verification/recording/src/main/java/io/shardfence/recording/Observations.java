@@ -106,6 +106,9 @@ public final class Observations {
         String hold = command.hasStop()
                 ? command.getStop().getHold()
                 : command.getStart().getHold();
+        if (hold.isEmpty() && (command.hasStop() || command.getStart().getAll())) {
+            hold = OperatorCommand.DEFAULT_HOLD;
+        }
         String target = command.hasAbort()
                 ? command.getAbort().getJob()
                 : command.getStart().getStopId();

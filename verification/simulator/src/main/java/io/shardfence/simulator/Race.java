@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import java.util.function.Consumer;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.model.KnownRace;
 import io.shardfence.protocol.wire.Command;
@@ -54,8 +55,8 @@ public enum Race implements KnownRace, RuleSet {
         public CoordinatorRules createCoordinatorRules() {
             return new CoordinatorRules() {
                 @Override
-                public boolean keepsHoldsInNewTerm() {
-                    return false;
+                public boolean isHoldInForce(boolean isInherited) {
+                    return !isInherited;
                 }
             };
         }
@@ -86,8 +87,8 @@ public enum Race implements KnownRace, RuleSet {
         public CoordinatorRules createCoordinatorRules() {
             return new CoordinatorRules() {
                 @Override
-                public boolean requiresQuorumForReply() {
-                    return false;
+                public void answerQuery(Runnable answer, Consumer<Runnable> afterQuorumRead) {
+                    answer.run();
                 }
             };
         }

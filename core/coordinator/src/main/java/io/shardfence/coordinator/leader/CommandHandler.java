@@ -47,14 +47,17 @@ final class CommandHandler {
 
     /** Returns false if the log refuses the command for now. */
     boolean submitCall(AdminCall call) {
-        if (!context.rules().requiresQuorumForReply()
-                && context.state().commands.isRecorded(call.getRequest().getCommand())) {
-            onApplied(call, createReply(call, true));
-            return true;
-        }
         return proposer.proposeNow(
                 createAction(call.getRequest().getCommand()),
                 result -> onApplied(call, Objects.requireNonNull(result.reply())));
+    }
+
+    void recordStepDown(String id, String caller) {
+        Command.Builder command = Command.newBuilder().setId(id).setCaller(caller);
+        command.getStepDownBuilder()
+                .setLeader(Membership.getNodeName(context.state().getTopology(), context.env().nodeId()))
+                .setTerm(context.term());
+        proposer.proposeNow(createAction(command.build()), result -> {});
     }
 
     void onDrainEnded() {
@@ -152,11 +155,13 @@ final class CommandHandler {
     /** Returns whether the call now waits for shards to acknowledge their lists. */
     private boolean beginCleanup(AdminCall call, CommandReply reply) {
         Command command = call.getRequest().getCommand();
-        boolean waits = command.hasStop()
-                ? command.getStop().getWaitCleanup() && reply.getSafeToSnapshot()
-                : command.getAbort().getWaitCleanup()
-                        && reply.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK;
-        if (!waits) {
+        boolean waits = switch (command.getKindCase()) {
+            case STOP -> command.getStop().getWaitCleanup() && reply.getSafeToSnapshot();
+            case ABORT -> command.getAbort().getWaitCleanup();
+            case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE -> true;
+            default -> false;
+        };
+        if (!waits || reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             return false;
         }
         Int2LongLinkedOpenHashMap sequences = directives.collectUnacknowledged();

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.Restores;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -21,6 +22,7 @@ final class Directives {
                 .setActionCount(context.state().getActionCount())
                 .setInheritedActionCount(context.inheritedActionCount())
                 .setCoordinatorNode(context.env().nodeId())
+                .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
                 .setChunkCount(topology.getChunkCount())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks())
                 .setServerBytesPerSecond(context.state().getSettings().getServerBytesPerSecond());

@@ -80,18 +80,18 @@ public final class Leader implements StateListener {
         if (call.getRequest().hasCommand()) {
             return stopGrace.submitCall(call);
         }
-        Replica.ReadCallback answer = confirmed -> {
+        context.rules().answerQuery(() -> call.reply(queries.answerQuery(call.getRequest())), answer -> context.replica().confirmRead(confirmed -> {
             // An unconfirmed read means that the leadership has ended, and the router then offers the call again.
             if (confirmed && !closed && !call.isAnswered()) {
-                call.reply(queries.answerQuery(call.getRequest()));
+                answer.run();
             }
-        };
-        if (context.rules().requiresQuorumForReply()) {
-            context.replica().confirmRead(answer);
-        } else {
-            answer.onConfirmation(true);
-        }
+        }));
         return true;
+    }
+
+    /** Logs a step-down for the audit. The handover waits until the successor has the entry. */
+    public void recordStepDown(String id, String caller) {
+        commands.recordStepDown(id, caller);
     }
 
     /** Forgets a call that has timed out, and returns a retryable outcome with its blockers if it has any. */

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.Restores;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
@@ -56,8 +57,13 @@ record StatusQueries(
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isAlive(node.getId()))
                 .forEach(node -> status.addDownNodes(node.getName()));
+        if (state.restores.getRecord().getVersion() > 0) {
+            status.setRestore(state.restores.getRecord());
+        }
         if (state.isRolledBack()) {
             status.setIdleReason(ClusterState.ROLLBACK_REASON);
+        } else if (state.restores.isUnfinished()) {
+            status.setIdleReason(Restores.UNFINISHED_REASON);
         } else if (state.getMovesInFlight() == 0) {
             explainIdleness(status).ifPresent(status::setIdleReason);
         }

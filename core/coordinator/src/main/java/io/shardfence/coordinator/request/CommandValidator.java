@@ -52,11 +52,22 @@ final class CommandValidator {
             case DRAIN -> checkShard("shard", command.getDrain().getShard());
             case ABORT -> checkName("job", command.getAbort().getJob());
             case UPDATE_JOB -> checkJobUpdate(command.getUpdateJob());
-            case UPDATE_SETTINGS -> checkSettings(command.getUpdateSettings());
+            case UPDATE_SETTINGS -> {
+                checkSettings(command.getUpdateSettings());
+                DailyWindows schedule = command.getUpdateSettings().getSchedule();
+                problems.checkCondition(
+                        !command.getKeepWindows() || (schedule.getWindowsCount() == 0 && !schedule.getTimeZone().isEmpty()),
+                        "a schedule needs windows, time_zone or both");
+            }
             case REMOVE_RULE -> checkName("rule", command.getRemoveRule().getRule());
             case CHANGE_NODE -> checkNodeChange(command.getChangeNode());
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);
+            case BEGIN_RESTORE -> {
+                checkName("backup", command.getBeginRestore().getBackup());
+                checkText("source", command.getBeginRestore().getSource());
+            }
+            case FINISH_RESTORE, ABANDON_RESTORE, STEP_DOWN, TRUST_DISKS -> {}
             case KIND_NOT_SET -> problems.checkCondition(false, "the command has no kind that this version knows");
         }
     }
@@ -76,7 +87,7 @@ final class CommandValidator {
         }
     }
 
-    private void checkText(String field, String text) {
+    void checkText(String field, String text) {
         problems.checkRange("the length of " + field, text.length(), 0, MAX_TEXT_LENGTH);
     }
 
@@ -89,6 +100,7 @@ final class CommandValidator {
         checkOptionalName("stop_id", start.getStopId());
         problems.checkCondition(
                 start.getHold().isEmpty() || start.getStopId().isEmpty(), "hold and stop_id exclude each other");
+        problems.checkCondition(!start.getAll() || start.getStopId().isEmpty(), "all and stop_id exclude each other");
     }
 
     private void checkReshard(ReshardCommand reshard) {

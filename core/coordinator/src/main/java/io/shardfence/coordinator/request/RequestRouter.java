@@ -172,20 +172,23 @@ public final class RequestRouter {
             forwardCall(call, leaderNode, replica.getTerm());
         } else if (leader != null && call.handler != leader && !replica.isTransferring()) {
             if (call.request.hasStepDown()) {
-                stepDown(call, replica);
+                stepDown(call, leader, replica);
             } else if (leader.submitCall(call)) {
                 call.handler = leader;
             }
         }
     }
 
-    private void stepDown(PendingCall call, Replica replica) {
-        call.previousLeader = env.nodeId();
-        if (!replica.stepDown()
-                && Membership.getMembers(topology.get(), NodeRole.NODE_ROLE_COORDINATOR)
-                        .equals(List.of(env.nodeId()))) {
+    private void stepDown(PendingCall call, Leader leader, Replica replica) {
+        if (Membership.getMembers(topology.get(), NodeRole.NODE_ROLE_COORDINATOR).equals(List.of(env.nodeId()))) {
             call.reply(createRefusal(call.request, Outcomes.createRejected("there is no other coordinator")));
+            return;
         }
+        if (call.previousLeader != env.nodeId()) {
+            call.previousLeader = env.nodeId();
+            leader.recordStepDown("step-down-" + Long.toHexString(call.forwardId), call.request.getStepDown().getCaller());
+        }
+        replica.stepDown();
     }
 
     private void forwardCall(PendingCall call, int leaderNode, long term) {

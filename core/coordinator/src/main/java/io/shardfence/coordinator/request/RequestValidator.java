@@ -40,7 +40,8 @@ final class RequestValidator {
             case MAP -> checkLimit(problems, request.getMap().getLimit());
             case ROUTE_PAGE -> checkRoutePage(problems, request.getRoutePage().getChunks());
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");
-            case STEP_DOWN, STATUS, SHARDS, MOVES, RULES, TIMELINE, TOPOLOGY -> {}
+            case STEP_DOWN -> commands.checkText("caller", request.getStepDown().getCaller());
+            case STATUS, SHARDS, MOVES, RULES, TIMELINE, TOPOLOGY -> {}
         }
         return problems.getFirst();
     }

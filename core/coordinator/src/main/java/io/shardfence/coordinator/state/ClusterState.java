@@ -42,6 +42,7 @@ public final class ClusterState implements CoordinatorView {
     public final JobTable jobs;
     public final HoldActions holds;
     public final CommandActions commands;
+    public final RestoreActions restores;
     public final PlacementRules placementRules;
     public final OwnershipHistory history;
     public final Timeline timeline;
@@ -72,6 +73,7 @@ public final class ClusterState implements CoordinatorView {
         timeline = new Timeline(context, checkpoint);
         holds = new HoldActions(this, context, checkpoint);
         commands = new CommandActions(this, context, checkpoint);
+        restores = new RestoreActions(this, context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
     }
@@ -117,6 +119,7 @@ public final class ClusterState implements CoordinatorView {
                 .setMapVersion(map.getVersion())
                 .setActionCount(actionCount)
                 .setRolledBack(rolledBack)
+                .setRestore(restores.getRecord())
                 .setCommandCount(commands.getCount())
                 .setSettings(settings)
                 .addAllRules(placementRules.describeRules())
@@ -153,19 +156,22 @@ public final class ClusterState implements CoordinatorView {
         return result;
     }
 
-    /** Returns whether neither a hold nor the end or pause of {@code job}, which is empty for the balancer, bars its moves. */
+    /** Returns whether no hold, no end or pause of {@code job} and, for the balancer (""), no restore bars its moves. */
     public boolean canOpenMoves(String job) {
         if (rolledBack || (holds.isHeld() && context.rules.isCoveredByStop(!job.isEmpty(), false))) {
             return false;
         }
         ActiveJob active = jobs.findActive(job);
-        return job.isEmpty() || (active != null && !active.isPaused());
+        return job.isEmpty() ? !restores.isUnfinished() : active != null && !active.isPaused();
     }
 
-    Outcome updateSettings(Settings update) {
+    Outcome updateSettings(Settings update, boolean keepsWindows) {
         Settings.Builder merged = settings.toBuilder().mergeFrom(update);
         if (update.hasSchedule()) {
             DailyWindows.Builder schedule = update.getSchedule().toBuilder();
+            if (keepsWindows) {
+                schedule.addAllWindows(settings.getSchedule().getWindowsList());
+            }
             merged.setSchedule(
                     schedule.getTimeZone().isEmpty()
                             ? schedule.setTimeZone(settings.getSchedule().getTimeZone())
@@ -185,11 +191,11 @@ public final class ClusterState implements CoordinatorView {
             case ABORT_MOVE -> ActionResult.of(moves.abortMove(action.getAbortMove()));
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));
-            case STOP -> commands.executeCommand(action.getStop());
-            case START -> commands.executeCommand(action.getStart());
-            case BEGIN_JOB -> commands.executeCommand(action.getBeginJob());
-            case ABORT -> commands.executeCommand(action.getAbort());
-            case CONFIGURE -> commands.executeCommand(action.getConfigure(), action.getSilentServersList());
+            case STOP -> commands.executeCommand(action.getStop(), action);
+            case START -> commands.executeCommand(action.getStart(), action);
+            case BEGIN_JOB -> commands.executeCommand(action.getBeginJob(), action);
+            case ABORT -> commands.executeCommand(action.getAbort(), action);
+            case CONFIGURE -> commands.executeCommand(action.getConfigure(), action);
             case MARK_CAUGHT_UP -> ActionResult.of(moves.markCaughtUp(action.getMarkCaughtUp()));
             case RECORD_STALL -> ActionResult.of(moves.recordStall(action.getRecordStall()));
             case UPDATE_TOPOLOGY -> ActionResult.of(membership.updateTopology(action.getUpdateTopology()));
@@ -206,14 +212,13 @@ public final class ClusterState implements CoordinatorView {
         }
         initialized = true;
         if (spec.getStopped()) {
-            commands.executeCommand(INITIAL_STOP);
+            commands.executeCommand(INITIAL_STOP, CoordinatorAction.getDefaultInstance());
         }
         return true;
     }
 
     private boolean beginTerm(BeginTerm begin) {
         context.termStartTimeUs = context.timeUs;
-        holds.onBeginTerm();
         timeline.addEvent(
                 "leader", Membership.getNodeName(getTopology(), begin.getLeaderNode()) + ", term " + context.term);
         return true;

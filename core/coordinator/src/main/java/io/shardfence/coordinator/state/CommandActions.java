@@ -1,5 +1,10 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.Protos;
+import java.util.EnumSet;
+import java.util.Set;
+import io.shardfence.protocol.wire.StartCommand;
+import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AuditRecord;
@@ -17,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs each operator command at most once, and records its arguments and outcome for good. */
 public final class CommandActions {
     private static final Outcome DRAINING = Outcomes.createRetryable("waiting for shards to apply committed moves");
+    private static final Set<Command.KindCase> KINDS_AFTER_ROLLBACK =
+            EnumSet.of(Command.KindCase.STOP, Command.KindCase.START, Command.KindCase.STEP_DOWN, Command.KindCase.TRUST_DISKS);
 
     private final ClusterState state;
     private final StateContext context;
@@ -38,10 +45,12 @@ public final class CommandActions {
         Command.Builder normalized = command.toBuilder();
         if (command.hasStop() && command.getStop().getHold().isEmpty()) {
             normalized.getStopBuilder().setHold(Defaults.HOLD_NAME);
-        } else if (command.hasStart()
-                && command.getStart().getHold().isEmpty()
-                && command.getStart().getStopId().isEmpty()) {
-            normalized.getStartBuilder().setHold(Defaults.HOLD_NAME);
+        } else if (command.getStart().getAll() || !command.getStart().getHold().isEmpty()) {
+            String hold = command.getStart().getHold();
+            normalized
+                    .getStartBuilder()
+                    .setHold(hold.isEmpty() ? Defaults.HOLD_NAME : hold)
+                    .setAll(true);
         } else if (command.hasReshard()) {
             normalized
                     .getReshardBuilder()
@@ -52,7 +61,7 @@ public final class CommandActions {
         switch (command.getKindCase()) {
             case STOP -> action.setStop(normalized);
             case START -> action.setStart(normalized);
-            case RESHARD, DRAIN -> action.setBeginJob(normalized);
+            case RESHARD, DRAIN -> action.setBeginJob(normalized).setInvalidIsFinal(command.getInvocation() != 0);
             case ABORT -> action.setAbort(normalized);
             default -> action.setConfigure(normalized);
         }
@@ -70,7 +79,7 @@ public final class CommandActions {
     /** Returns whether {@code command} is recorded under its id with the same arguments. */
     public boolean isRecorded(Command command) {
         AuditRecord record = records.find(command.getId());
-        return record != null && getArguments(command).equals(getArguments(record.getCommand()));
+        return record != null && hasSameArguments(command, record.getCommand());
     }
 
     public List<AuditRecord> listRecords(long firstIndex, int limit) {
@@ -104,17 +113,13 @@ public final class CommandActions {
         return command.hasStop() ? reply.setSafeToSnapshot(false).build() : reply.build();
     }
 
-    ActionResult executeCommand(Command command) {
-        return executeCommand(command, List.of());
-    }
-
-    ActionResult executeCommand(Command command, List<Integer> silentServers) {
+    ActionResult executeCommand(Command command, CoordinatorAction action) {
         AuditRecord earlier = records.find(command.getId());
         if (earlier != null && context.rules.isReplayedWhenRecorded(command)) {
             context.traceEffect(effects -> effects.setReplayed(true));
             return new ActionResult(false, replayCommand(command, earlier));
         }
-        Outcome outcome = runCommand(command, silentServers);
+        Outcome outcome = action.getInvalidIsFinal() ? runUnlessInvalid(command) : runCommand(command, action.getSilentServersList());
         if (outcome != null && !isDefinite(outcome)) {
             return new ActionResult(false, createUnrecordedReply(command, outcome));
         }
@@ -135,7 +140,7 @@ public final class CommandActions {
     }
 
     private CommandReply replayCommand(Command command, AuditRecord earlier) {
-        if (!getArguments(command).equals(getArguments(earlier.getCommand()))) {
+        if (!hasSameArguments(command, earlier.getCommand())) {
             return createUnrecordedReply(
                     command,
                     Outcomes.createOutcome(
@@ -152,9 +157,29 @@ public final class CommandActions {
         return reply.toBuilder().setReplayed(!sameCall || released).build();
     }
 
+    /**
+     * An invalid command leaves its id free. But a delayed attempt of the same call must not take effect once the state
+     * has made it valid, such as after the addition of the shard that it names.
+     */
+    private @Nullable Outcome runUnlessInvalid(Command command) {
+        byte[] key = StoreKeys.INVALID_INVOCATION.createKey(command.getInvocation() + ":" + command.getId());
+        byte[] stored = context.store.get(key);
+        if (stored != null) {
+            AuditRecord refused = Protos.parse(AuditRecord.parser(), stored);
+            if (hasSameArguments(command, refused.getCommand())) {
+                return refused.getOutcome();
+            }
+        }
+        Outcome outcome = runCommand(command, List.of());
+        if (outcome != null && outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID) {
+            context.store.put(key, AuditRecord.newBuilder().setCommand(command).setOutcome(outcome).build().toByteArray());
+        }
+        return outcome;
+    }
+
     /** Returns the outcome, or null if the command now drains. */
     private @Nullable Outcome runCommand(Command command, List<Integer> silentServers) {
-        if (state.isRolledBack() && !command.hasStop() && !command.hasStart()) {
+        if (state.isRolledBack() && !KINDS_AFTER_ROLLBACK.contains(command.getKindCase())) {
             return Outcomes.createRejected(ClusterState.ROLLBACK_REASON);
         }
         return switch (command.getKindCase()) {
@@ -163,11 +188,15 @@ public final class CommandActions {
             case RESHARD, DRAIN -> state.jobActions.beginJob(command);
             case ABORT -> state.jobActions.abort(command);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
-            case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings());
+            case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings(), command.getKeepWindows());
             case REMOVE_RULE ->
                 state.placementRules.removeRule(command.getRemoveRule().getRule());
             case CHANGE_NODE -> state.membership.changeNode(command.getChangeNode());
             case ADD_SHARDS -> state.membership.addShards(command.getAddShards().getCount(), silentServers);
+            case BEGIN_RESTORE -> state.restores.beginRestore(command);
+            case FINISH_RESTORE -> state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);
+            case ABANDON_RESTORE -> state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
+            case STEP_DOWN, TRUST_DISKS -> Outcomes.createOk().build();
             case KIND_NOT_SET ->
                 throw new IllegalStateException(
                         "command " + command.getId() + " has a kind that this version does not know");
@@ -189,10 +218,26 @@ public final class CommandActions {
                 && outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
     }
 
+    private static boolean hasSameArguments(Command command, Command recorded) {
+        Command.Builder arguments = getArguments(command).toBuilder();
+        StartCommand start = recorded.getStart();
+        // Version 0.2.0 recorded a start with a hold but without `all`, and a plain start as one of the default hold.
+        if (command.hasStart() && !start.getHold().isEmpty() && !start.getAll()) {
+            arguments.getStartBuilder().clearAll();
+            if (command.getStart().getHold().isEmpty()) {
+                arguments.getStartBuilder().setHold(Defaults.HOLD_NAME);
+            }
+        }
+        return arguments.build().equals(getArguments(recorded));
+    }
+
     private static Command getArguments(Command command) {
         Command.Builder arguments = command.toBuilder().clearCaller().clearInvocation();
         if (command.hasStart()) {
             arguments.getStartBuilder().clearObservedHolds();
+        } else if (command.hasAbandonRestore()) {
+            // A retry of `restore --abandon` reads the version anew.
+            arguments.getAbandonRestoreBuilder().clearVersion();
         }
         return arguments.build();
     }

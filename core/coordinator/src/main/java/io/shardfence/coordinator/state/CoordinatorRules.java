@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import java.util.function.Consumer;
 import io.shardfence.protocol.wire.Command;
 
 /**
@@ -27,8 +28,8 @@ public class CoordinatorRules {
         return true;
     }
 
-    /** Holds are replicated state, so a new leader has them. Race: volatile-stop. */
-    public boolean keepsHoldsInNewTerm() {
+    /** A hold bars moves until a start releases it, whichever leader placed it. Race: volatile-stop. */
+    public boolean isHoldInForce(boolean isInherited) {
         return true;
     }
 
@@ -37,9 +38,9 @@ public class CoordinatorRules {
         return receiptTerm == commitTerm;
     }
 
-    /** A leader may have been deposed, so it answers no replay or query from memory. Race: stale-leader-reply. */
-    public boolean requiresQuorumForReply() {
-        return true;
+    /** A leader may have been deposed, so it answers no query from memory. Race: stale-leader-reply. */
+    public void answerQuery(Runnable answer, Consumer<Runnable> afterQuorumRead) {
+        afterQuorumRead.accept(answer);
     }
 
     /** A move closes, and stops blocking drains, when both shards have applied it. Race: ack-before-apply. */

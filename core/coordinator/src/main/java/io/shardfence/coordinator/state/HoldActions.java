@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
@@ -55,7 +56,12 @@ public final class HoldActions {
     }
 
     public boolean isHeld() {
-        return !holdsByStopId.isEmpty();
+        for (Hold hold : holdsByStopId.values()) {
+            if (context.rules.isHoldInForce(hold.getSinceUs() < context.termStartTimeUs)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean isDraining(String commandId) {
@@ -117,10 +123,19 @@ public final class HoldActions {
 
     Outcome start(Command command) {
         StartCommand start = command.getStart();
-        List<String> released = holdsByStopId.values().stream()
-                .filter(hold -> isReleasedBy(start, hold))
-                .map(Hold::getStopId)
+        List<Hold> matching = holdsByStopId.values().stream()
+                .filter(hold -> matchesHold(start, hold))
                 .toList();
+        boolean isPlain = start.getHold().isEmpty() && start.getStopId().isEmpty();
+        if (isPlain && matching.isEmpty()) {
+            return Outcomes.createRejected("there is no default hold to release; if you had placed one, another start released it, and chunks may have moved")
+                    .toBuilder()
+                    .addAllRemainingHolds(holdsByStopId.values())
+                    .build();
+        }
+        List<String> released = isPlain
+                ? List.of(chooseHold(matching, command.getCaller()).getStopId())
+                : matching.stream().map(Hold::getStopId).toList();
         if (released.isEmpty() && !start.getStopId().isEmpty()) {
             return Outcomes.createRejected("stop " + start.getStopId() + " is unknown or was released before");
         }
@@ -174,12 +189,6 @@ public final class HoldActions {
         }
     }
 
-    void onBeginTerm() {
-        if (!context.rules.keepsHoldsInNewTerm()) {
-            holdsByStopId.clear();
-        }
-    }
-
     private Outcome acknowledgeDrain(Drain drain) {
         Hold hold = holdsByStopId.computeIfPresent(
                 drain.commandId(),
@@ -191,11 +200,19 @@ public final class HoldActions {
         return drain.outcome();
     }
 
-    private static boolean isReleasedBy(StartCommand start, Hold hold) {
+    /** The newest goes first, so that the oldest stop spans the snapshots of scripts that overlap. */
+    private static Hold chooseHold(List<Hold> holds, String caller) {
+        return holds.stream()
+                .filter(hold -> hold.getCaller().equals(caller))
+                .reduce((older, newer) -> newer)
+                .orElse(holds.get(holds.size() - 1));
+    }
+
+    private static boolean matchesHold(StartCommand start, Hold hold) {
         if (!start.getStopId().isEmpty()) {
             return hold.getStopId().equals(start.getStopId());
         }
-        return hold.getName().equals(start.getHold())
+        return hold.getName().equals(start.getHold().isEmpty() ? Defaults.HOLD_NAME : start.getHold())
                 && (!start.hasObservedHolds()
                         || start.getObservedHolds().getStopIdsList().contains(hold.getStopId()));
     }

@@ -12,7 +12,8 @@ enum StoreKeys {
     COMMAND_ORDER('a'),
     JOB('j'),
     JOB_ORDER('n'),
-    BARRED_JOB('b');
+    BARRED_JOB('b'),
+    INVALID_INVOCATION('i');
 
     private final byte prefix;
 

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.wire.CoordinatorAction;
+import java.util.List;
 import static io.shardfence.fakes.Commands.createStart;
 import static io.shardfence.fakes.Commands.createStop;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT;
@@ -81,6 +83,49 @@ class HoldActionsTest {
     }
 
     @Test
+    void plainStartReleasesTheNewestStopOfItsCallerOrElseTheNewest() {
+        for (String id : List.of("a1", "a2", "b1", "b2")) {
+            script.runCommand(createStop(id).toBuilder().setCaller(id.substring(0, 1)).build());
+        }
+        script.runCommand(createStop("named", "backup").toBuilder().setCaller("a").build());
+
+        assertThat(runPlainStart("first", "a").getReleasedList()).containsExactly("a2");
+        assertThat(runPlainStart("second", "c").getReleasedList()).containsExactly("b2");
+        assertThat(runPlainStart("third", "a").getReleasedList()).containsExactly("a1");
+        assertThat(runPlainStart("fourth", "a").getReleasedList()).containsExactly("b1");
+        Outcome refusal = runPlainStart("fifth", "a");
+
+        assertThat(refusal.getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(refusal.getRemainingHoldsList()).extracting(Hold::getStopId).containsExactly("named");
+    }
+
+    @Test
+    void startOfAllReleasesEveryDefaultHold() {
+        script.runCommand(createStop("first"));
+        script.runCommand(createStop("named", "backup"));
+        script.runCommand(createStop("second"));
+        StartCommand.Builder all = StartCommand.newBuilder().setAll(true);
+
+        assertThat(script.runCommand(createStart("start", all)).getOutcome().getReleasedList())
+                .containsExactly("first", "second");
+        assertThat(script.runForStatus(createStart("start"))).isEqualTo(OUTCOME_STATUS_ID_CONFLICT);
+        assertThat(script.runForStatus(createStart("again", all))).isEqualTo(OUTCOME_STATUS_OK);
+    }
+
+    @Test
+    void plainStartInTheLogOfVersion020KeepsItsEffectAndItsOutcome() {
+        script.runCommand(createStop("first"));
+        script.runCommand(createStop("second"));
+        Command logged = createStart("start", StartCommand.newBuilder().setHold("default"));
+
+        Outcome outcome = script.applyAction(CoordinatorAction.newBuilder().setStart(logged)).reply().getOutcome();
+
+        assertThat(outcome.getReleasedList()).containsExactly("first", "second");
+        assertThat(script.runCommand(createStart("start")).getOutcome()).isEqualTo(outcome);
+        assertThat(script.runCommand(logged).getOutcome()).isEqualTo(outcome);
+    }
+
+    @Test
     void delayedStartDoesNotReleaseNewerStop() {
         script.runCommand(createStop("older"));
         script.runCommand(createStop("newer"));
@@ -155,5 +200,9 @@ class HoldActionsTest {
 
         assertThat(script.runCommand(createStop("released")).getSafeToSnapshot())
                 .isFalse();
+    }
+
+    private Outcome runPlainStart(String id, String caller) {
+        return script.runCommand(createStart(id).toBuilder().setCaller(caller).build()).getOutcome();
     }
 }

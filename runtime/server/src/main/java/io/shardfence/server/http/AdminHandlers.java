@@ -45,12 +45,19 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         return reply.thenCompose(result -> encodeReply(request, result));
     }
 
+    static String formatCaller(String caller, String clientHost) {
+        return (caller.isEmpty() ? "http" : caller) + "@" + clientHost;
+    }
+
     private static AdminRequest stampCommand(AdminRequest request, String clientHost) {
-        if (!request.hasCommand()) {
+        if (request.hasStepDown()) {
+            String caller = formatCaller(request.getStepDown().getCaller(), clientHost);
+            return request.toBuilder().setStepDown(request.getStepDown().toBuilder().setCaller(caller)).build();
+        } else if (!request.hasCommand()) {
             return request;
         }
         Command.Builder command = request.getCommand().toBuilder();
-        command.setCaller((command.getCaller().isEmpty() ? "http" : command.getCaller()) + "@" + clientHost);
+        command.setCaller(formatCaller(command.getCaller(), clientHost));
         if (command.getInvocation() == 0) {
             command.setInvocation(ThreadLocalRandom.current().nextLong());
         }

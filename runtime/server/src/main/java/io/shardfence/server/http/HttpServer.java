@@ -36,7 +36,9 @@ public final class HttpServer implements Listener {
     public static Listener start(NodeContext context) {
         // Encoding a large page would delay a stop. Its queue holds at most one task for each connection.
         Executor encoder = Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-encoder", true));
-        NodeHandlers nodeHandlers = new NodeHandlers(context);
+        AuditOutbox outbox = new AuditOutbox(context, encoder);
+        outbox.sendSavedCommands();
+        NodeHandlers nodeHandlers = new NodeHandlers(context, outbox);
         List<Route> routes = new ArrayList<>();
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, encoder).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), encoder).createRoute());

@@ -1,5 +1,7 @@
 package io.shardfence.server.http;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.shardfence.protocol.wire.Command;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;
@@ -20,8 +22,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The routes that a node answers by itself, also when no group has a quorum. */
-record NodeHandlers(NodeContext context) {
+record NodeHandlers(NodeContext context, AuditOutbox outbox) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHandlers.class);
+    private static final int MAX_CALLER_LENGTH = 512;
+
+    /** The reply waits this long for its audit record, because the coordinators may need another node's recovery. */
+    private static final long AUDIT_WAIT_MS = 1_000;
 
     List<Route> createRoutes() {
         return List.of(
@@ -58,17 +64,36 @@ record NodeHandlers(NodeContext context) {
     }
 
     private CompletableFuture<Response> recoverReplicas(Request request) {
-        if (!ProtoBinder.STRICT
-                .bindFields(request.parseFields(), RecoverRequest.newBuilder())
-                .getTrustDisks()) {
+        RecoverRequest recover = ProtoBinder.STRICT.bindFields(request.parseFields(), RecoverRequest.newBuilder()).build();
+        if (recover.getCaller().length() > MAX_CALLER_LENGTH) {
+            throw new InvalidInputException("field 'caller' must have at most " + MAX_CALLER_LENGTH + " characters");
+        }
+        if (!recover.getTrustDisks()) {
             throw new InvalidInputException("field 'trust_disks' must be true; if the disk of this node is old or"
                     + " empty, recovering without its peers loses acknowledged writes and commands");
         }
         List<WaitingGroup> groups = getWaitingGroups();
-        LOG.warn("{} overrides the recovery of {} replicas", request.clientHost(), groups.size());
-        context.raftHost().trustDisks();
-        return completedFuture(Response.createJson(
-                200, RecoverReply.newBuilder().addAllRecoveredGroups(groups).build()));
+        Command record = createAuditRecord(AdminHandlers.formatCaller(recover.getCaller(), request.clientHost()), groups);
+        Response response = Response.createJson(200, RecoverReply.newBuilder().addAllRecoveredGroups(groups).build());
+        return outbox.saveCommand(record).thenComposeAsync(saved -> {
+            LOG.warn("{} overrides the recovery of {} replicas", request.clientHost(), groups.size());
+            context.raftHost().trustDisks();
+            CompletableFuture<Response> reply = new CompletableFuture<>();
+            outbox.sendCommand(record, () -> reply.complete(response));
+            context.runtime().getEnvironment().scheduler().schedule(AUDIT_WAIT_MS, () -> reply.complete(response));
+            return reply;
+        }, context.runtime());
+    }
+
+    private Command createAuditRecord(String caller, List<WaitingGroup> groups) {
+        Command.Builder record = Command.newBuilder()
+                .setId("recover-" + Long.toHexString(ThreadLocalRandom.current().nextLong()))
+                .setCaller(caller);
+        record.getTrustDisksBuilder()
+                .setNode(context.node().name())
+                .addAllGroups(groups.stream().map(WaitingGroup::getGroup).toList())
+                .setWallTimeUs(context.runtime().getEnvironment().scheduler().getWallTimeUs());
+        return record.build();
     }
 
     private WaitingGroup describeWaitingReplica(WaitingReplica replica) {

@@ -52,7 +52,7 @@ final class WarmUpCluster {
 
     /** Runs a stop across a crash of the leader, and an abort across a step-down. Throws if a request fails. */
     void runRound() {
-        runCommand("/v1/start", "");
+        runCommand("/v1/start", ",\"all\":true");
         scheduler.runFor(BALANCING_MS);
         Coordinator leader = coordinators.stream()
                 .filter(coordinator -> coordinator.node().isLeader())

@@ -60,7 +60,9 @@ final class CommandGenerator {
 
     Command drawStart(Command stop) {
         String id = recorder.createCommandId("start");
-        Command.Builder byHold = Commands.createStartByHold(id, stop.getStop().getHold()).toBuilder();
+        String hold = stop.getStop().getHold();
+        // A plain start releases one default hold, which need not be that of this stop.
+        Command.Builder byHold = Commands.createStartByHold(id, hold.equals("default") ? "" : hold).toBuilder();
         if (random.nextBoolean()) {
             byHold.getStartBuilder().getObservedHoldsBuilder().addStopIds(stop.getId());
         }

@@ -1,0 +1,75 @@
+package io.shardfence.coordinator.state;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.BeginRestoreCommand;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.EndRestoreCommand;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreState;
+
+/** The model's BeginRestore and EndRestore. Every directive carries the resulting token. See journal/restore-fence.md. */
+public final class RestoreActions {
+    private final ClusterState state;
+    private final StateContext context;
+    private RestoreRecord record;
+
+    RestoreActions(ClusterState state, StateContext context, CoordinatorCheckpoint checkpoint) {
+        this.state = state;
+        this.context = context;
+        record = checkpoint.getRestore();
+    }
+
+    /** Returns the latest restore, whose version is 0 if there has been none. */
+    public RestoreRecord getRecord() {
+        return record;
+    }
+
+    public boolean isUnfinished() {
+        return Restores.isUnfinished(record);
+    }
+
+    Outcome beginRestore(Command command) {
+        BeginRestoreCommand begin = command.getBeginRestore();
+        if (begin.getExpectedVersion() != record.getVersion()) {
+            return rejectVersion(begin.getExpectedVersion());
+        }
+        if (isUnfinished() && !begin.getBackup().equals(record.getBackup())) {
+            return Outcomes.createRejected("the restore of another backup, " + record.getSource()
+                    + ", is unfinished; resume it with that backup, or run `shardfence restore --abandon`");
+        }
+        // Rows of a moving chunk cannot be loaded in batches.
+        state.moves.abortMoves(copy -> copy.getJob().isEmpty());
+        return changeRecord(
+                command,
+                record.toBuilder()
+                        .setState(RestoreState.RESTORE_STATE_UNFINISHED)
+                        .setBackup(begin.getBackup())
+                        .setSource(begin.getSource()));
+    }
+
+    Outcome endRestore(Command command, EndRestoreCommand end, RestoreState finalState) {
+        if (!isUnfinished()) {
+            return Outcomes.createRejected("no restore is unfinished");
+        }
+        return end.getVersion() != record.getVersion()
+                ? rejectVersion(end.getVersion())
+                : changeRecord(command, record.toBuilder().setState(finalState));
+    }
+
+    private Outcome changeRecord(Command command, RestoreRecord.Builder changed) {
+        record = changed.setVersion(record.getVersion() + 1)
+                .setTimeUs(context.timeUs)
+                .setCaller(command.getCaller())
+                .build();
+        context.listener.onSettingsChanged();
+        return Outcomes.createOk().build();
+    }
+
+    private Outcome rejectVersion(long expectedVersion) {
+        return Outcomes.createRejected("another command has begun, resumed or ended a restore: the restore version is "
+                + record.getVersion() + ", not " + expectedVersion);
+    }
+}

@@ -1,0 +1,53 @@
+package io.shardfence.coordinator.state;
+
+import static io.shardfence.fakes.Commands.createRestoreAbandon;
+import static io.shardfence.fakes.Commands.createRestoreBegin;
+import static io.shardfence.fakes.Commands.createRestoreFinish;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.StateScript;
+import io.shardfence.protocol.Restores;
+import org.junit.jupiter.api.Test;
+
+class RestoreActionsTest {
+    private final StateScript script = new StateScript(4, 4, 0);
+
+    @Test
+    void onlyTheSameBackupResumesAndItsPredecessorCannotEndTheRestore() {
+        script.runCommand(createRestoreBegin("first", "backup", 0));
+        script.restoreFromCheckpoint();
+
+        assertThat(script.runForStatus(createRestoreBegin("other", "other-backup", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createRestoreBegin("second", "backup", 1))).isEqualTo(OUTCOME_STATUS_OK);
+        assertThat(script.runForStatus(createRestoreFinish("late-finish", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createRestoreAbandon("late-abandon", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(getToken()).isEqualTo(2);
+    }
+
+    @Test
+    void delayedBeginDoesNotFenceAClusterThatServesAgain() {
+        script.runCommand(createRestoreBegin("first", "backup", 0));
+        script.runCommand(createRestoreFinish("finish", 1));
+
+        assertThat(script.runForStatus(createRestoreBegin("delayed", "backup", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createRestoreAbandon("abandon", 2))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(getToken()).isZero();
+    }
+
+    @Test
+    void balancerWaitsUntilTheRestoreEnds() {
+        long move = script.openMove(0, 2, "");
+        script.runCommand(createRestoreBegin("begin", "backup", 0));
+
+        assertThat(script.commitMove(move)).isFalse();
+        assertThat(script.tryOpenMove(1, 0, 2, "")).isFalse();
+        script.runCommand(createRestoreAbandon("abandon", 1));
+        assertThat(script.tryOpenMove(1, 0, 2, "")).isTrue();
+    }
+
+    private long getToken() {
+        return Restores.getToken(script.state.restores.getRecord());
+    }
+}

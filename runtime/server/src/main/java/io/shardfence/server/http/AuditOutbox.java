@@ -1,0 +1,86 @@
+package io.shardfence.server.http;
+
+import io.shardfence.config.DurableFiles;
+import io.shardfence.httpapi.Json;
+import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.server.node.NodeContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the commands that a node executes by itself into the audit log. The coordinators may have no quorum at that
+ * time, so each stays in a file until they have recorded it.
+ */
+final class AuditOutbox {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditOutbox.class);
+    private static final String FILE_PREFIX = "unaudited-";
+    private static final String FILE_SUFFIX = ".json";
+    private static final long REQUEST_TIMEOUT_MS = 30_000;
+    private static final long RETRY_DELAY_MS = 1_000;
+
+    private final NodeContext context;
+    private final Executor fileExecutor;
+    private final Path directory;
+
+    AuditOutbox(NodeContext context, Executor fileExecutor) {
+        this.context = context;
+        this.fileExecutor = fileExecutor;
+        directory = context.clusterFile().getDataDirectory(context.node());
+    }
+
+    /** Sends what an earlier process left. It blocks, so it must not run on the event loop. */
+    void sendSavedCommands() {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, FILE_PREFIX + "*" + FILE_SUFFIX)) {
+            for (Path path : paths) {
+                Command command = ProtoBinder.LENIENT.bindFields(Json.parseObject(Files.readAllBytes(path)), Command.newBuilder()).build();
+                context.runtime().execute(() -> sendCommand(command, () -> {}));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Completes once {@code command} is durable, or cannot be: a full disk must not prevent a recovery. */
+    CompletableFuture<Void> saveCommand(Command command) {
+        return CompletableFuture.runAsync(() -> DurableFiles.replaceFile(getPath(command), Json.formatText(command)), fileExecutor)
+                .exceptionally(failure -> {
+                    LOG.warn("command {} reaches the audit log only if this process keeps running: {}", command.getId(), failure.toString());
+                    return null;
+                });
+    }
+
+    /** Retries until the coordinators have answered. It runs on the event loop. */
+    void sendCommand(Command command, Runnable onRecorded) {
+        context.client().sendAdminRequest(AdminRequest.newBuilder().setCommand(command).build(), REQUEST_TIMEOUT_MS, reply -> {
+            if (Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                context.runtime().getEnvironment().scheduler().schedule(RETRY_DELAY_MS, () -> sendCommand(command, onRecorded));
+            } else {
+                fileExecutor.execute(() -> deleteFile(command));
+                onRecorded.run();
+            }
+        });
+    }
+
+    private void deleteFile(Command command) {
+        try {
+            Files.deleteIfExists(getPath(command));
+        } catch (IOException e) {
+            LOG.warn("cannot delete {}: {}", getPath(command), e.toString());
+        }
+    }
+
+    private Path getPath(Command command) {
+        return directory.resolve(FILE_PREFIX + command.getId() + FILE_SUFFIX);
+    }
+}
