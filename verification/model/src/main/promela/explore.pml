@@ -74,6 +74,9 @@ proctype Operator(byte id) {
   :: ACTION(id < maxStops && canReplay(id), Replay(id, isSafeToSnapshot(id)))
   :: ACTION(id == 0 && deposedLeaderSeesStop, ReplyFromDeposedLeader(id))
   :: ACTION(id >= maxStops && id < maxStops + maxStarts && canStart(id), Start(id, true))
+  /* A plain start releases either of two stops, depending on its caller. */
+  :: ACTION(maxStops == 2 && id == maxStops && maxStarts > 0 && canStart(id) && commands[0].holds, Start(id, eachCommand == 0))
+  :: ACTION(maxStops == 2 && id == maxStops && maxStarts > 0 && canStart(id) && commands[1].holds, Start(id, eachCommand == 1))
   :: ACTION(id == ABORT_COMMAND && (hasReshard || hasDrain) && canAbort(id), Abort(id, THE_JOB))
   /* A reshard sends every chunk to the next shard. A drain empties shard 0. */
   :: ACTION(id == ABORT_COMMAND && hasReshard && canBeginJob(THE_JOB, ALL_CHUNKS),

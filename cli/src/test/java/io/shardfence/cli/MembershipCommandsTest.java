@@ -1,14 +1,16 @@
 package io.shardfence.cli;
 
-import io.shardfence.api.local.LocalClusterOptions;
-import io.shardfence.api.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.local.LocalCluster;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -43,6 +45,24 @@ class MembershipCommandsTest {
                 .doesNotContain("server-1");
         assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).containsExactly("coordinator-1");
         cluster.runJson(0, "stop", "--wait-cleanup");
+    }
+
+    @Test
+    void concurrentNodeCommandsAllReachTheClusterFile() throws IOException, InterruptedException {
+        List<String> names = List.of("server-a", "server-b", "server-c", "server-d");
+        String executable = Cli.writeExecutable(cluster.getDirectory()).toString();
+        String clusterOption = "--cluster=" + cluster.getLocalCluster().getClusterFilePath();
+        List<Process> processes = new ArrayList<>();
+        for (String name : names) {
+            processes.add(new ProcessBuilder(executable, "node", "add", name, clusterOption).start());
+        }
+
+        for (Process process : processes) {
+            assertThat(process.waitFor()).isZero();
+        }
+        assertThat(cluster.getLocalCluster().getClusterFile().nodes())
+                .extracting(NodeEntry::name)
+                .containsAll(names);
     }
 
     @Test
@@ -88,14 +108,18 @@ class MembershipCommandsTest {
     void auditHasStepDownsAndRecoveriesEvenOfANodeThatDiedBeforeAnyCoordinatorRan() throws IOException {
         cluster.runJson(0, "step-down");
         List.of("coordinator-1", "coordinator-2", "coordinator-3").forEach(cluster::killNode);
-        cluster.sendPost("server-1", "/v1/recover", "{\"trust_disks\":true,\"caller\":\"alice\"}").expectJson(200);
+        cluster.sendPost("server-1", "/v1/recover", "{\"trust_disks\":true,\"caller\":\"alice\"}")
+                .expectJson(200);
         cluster.killNode("server-1");
 
         LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
 
-        TestCluster.waitUntil("the audit has the recovery", () -> cluster.runCli("audit").out().contains("trust_disks"));
+        TestCluster.waitUntil(
+                "the audit has the recovery",
+                () -> cluster.runCli("audit").out().contains("trust_disks"));
         assertThat(cluster.runCli("audit").out())
-                .containsPattern(System.getProperty("user.name") + "@127.0.0.1 +ok +step_down \\{\"leader\":\"coordinator-")
+                .containsPattern(
+                        System.getProperty("user.name") + "@127.0.0.1 +ok +step_down \\{\"leader\":\"coordinator-")
                 .containsPattern("alice@127.0.0.1 +ok +trust_disks \\{\"node\":\"server-1\"");
     }
 

@@ -54,8 +54,10 @@ class OperatorCommandsTest {
         }
         CLUSTER.runJson(0, "stop", "--id", "named", "--hold", "upgrade");
 
-        assertThat(CLUSTER.runJson(0, "start").at("/outcome/released").toString()).isEqualTo("[\"three\"]");
-        assertThat(CLUSTER.runJson(0, "start", "--all").at("/outcome/released").toString()).isEqualTo("[\"one\",\"two\"]");
+        assertThat(CLUSTER.runJson(0, "start").at("/outcome/released").toString())
+                .isEqualTo("[\"three\"]");
+        assertThat(CLUSTER.runJson(0, "start", "--all").at("/outcome/released").toString())
+                .isEqualTo("[\"one\",\"two\"]");
         assertThat(CLUSTER.runCli("start").expectExitCode(3).err()).contains("start --stop-id named");
         CLUSTER.runJson(2, "start", "--all", "--stop-id", "named");
         CLUSTER.runJson(0, "start", "--hold", "upgrade");

@@ -27,7 +27,8 @@ public final class RestoreCommand extends ChangeCommand {
 
     @Option(
             names = "--abandon",
-            description = "Give up the unfinished restore. The cluster then serves the rows that were loaded, and reports the others as not found.")
+            description =
+                    "Give up the unfinished restore. The cluster then serves the rows that were loaded, and reports the others as not found.")
     private boolean abandon;
 
     @Override

@@ -64,7 +64,10 @@ public final class BalancerCommand extends CommandGroup {
                 description = "The daily windows in which the balancer begins moves, or 'always'.")
         private @Nullable List<String> windows;
 
-        @Option(names = "--time-zone", paramLabel = "ZONE", description = "The time zone of the windows (at first: UTC).")
+        @Option(
+                names = "--time-zone",
+                paramLabel = "ZONE",
+                description = "The time zone of the windows (at first: UTC).")
         private @Nullable String timeZone;
 
         @Option(
@@ -109,8 +112,7 @@ public final class BalancerCommand extends CommandGroup {
                 settings.setStopGraceMs(stopGrace.toMillis());
             }
             if (windows != null) {
-                settings.getScheduleBuilder()
-                        .addAllWindows(windows.equals(List.of("always")) ? List.of() : windows);
+                settings.getScheduleBuilder().addAllWindows(windows.equals(List.of("always")) ? List.of() : windows);
             }
             if (timeZone != null) {
                 if (timeZone.isEmpty()) {

@@ -7,7 +7,6 @@ import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
-import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
@@ -28,6 +27,9 @@ import picocli.CommandLine.Parameters;
         },
         showEndOfOptionsDelimiterInUsageHelp = true)
 public final class HoldWhileCommand extends ClusterCommand {
+    /** Not the default name, or a plain start in another script could release this hold instead of its own. */
+    private static final String HOLD_NAME = "hold-while";
+
     private static final long TERMINATION_TIMEOUT_S = 10;
 
     @Mixin
@@ -38,8 +40,8 @@ public final class HoldWhileCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        StopCommand stop = options.createStop(Defaults.HOLD_NAME);
-        String stopId = CommandIds.generateId(Defaults.HOLD_NAME);
+        StopCommand stop = options.createStop(HOLD_NAME);
+        String stopId = CommandIds.generateId(HOLD_NAME);
         printNotice("id: " + stopId);
         String releaseCommand = formatCommand(HoldText.formatReleaseArguments(stopId));
         try (SignalGuard unused = new SignalGuard();
@@ -60,8 +62,7 @@ public final class HoldWhileCommand extends ClusterCommand {
 
     private int runChild(String stopId) throws IOException, InterruptedException {
         // With --json, standard output is reserved for the one JSON value.
-        List<String> shell =
-                new ArrayList<>(List.of("sh", "-c", "exec \"$@\"" + (isJson() ? " >&2" : ""), Defaults.HOLD_NAME));
+        List<String> shell = new ArrayList<>(List.of("sh", "-c", "exec \"$@\"" + (isJson() ? " >&2" : ""), HOLD_NAME));
         shell.addAll(command);
         ProcessBuilder builder = new ProcessBuilder(shell).inheritIO();
         builder.environment()

@@ -52,7 +52,9 @@ public final class OwnHold implements AutoCloseable {
         released = Outcomes.isRecorded(outcome);
         if (!released) {
             // The stop has taken effect, so even a refused token leaves the command's outcome open.
-            throw new AdminException(outcome.toBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_RETRYABLE).build());
+            throw new AdminException(outcome.toBuilder()
+                    .setStatus(OutcomeStatus.OUTCOME_STATUS_RETRYABLE)
+                    .build());
         } else if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             throw createBrokenHoldFailure();
         }
@@ -73,7 +75,8 @@ public final class OwnHold implements AutoCloseable {
         Outcome outcome = admin.withTimeout(CLEANUP_TIMEOUT)
                 .releaseStop(getStartId(), stopId)
                 .getOutcome();
-        released = outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK || (stopRecorded && Outcomes.isRecorded(outcome));
+        released = outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK
+                || (stopRecorded && Outcomes.isRecorded(outcome));
         notices.accept(
                 released
                         ? "released the hold of stop " + stopId

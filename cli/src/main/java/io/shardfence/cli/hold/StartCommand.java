@@ -1,8 +1,8 @@
 package io.shardfence.cli.hold;
 
-import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
+import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Defaults;
@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(description = {"Release one default hold: your own newest, or else the newest. Exit 3 if there is none.", "Moves resume when no hold remains."})
+@Command(
+        description = {
+            "Release one default hold: your own newest, or else the newest. Exit 3 if there is none.",
+            "Moves resume when no hold remains."
+        })
 public final class StartCommand extends ChangeCommand {
-    @Option(
-            names = "--hold",
-            paramLabel = "NAME",
-            description = "Release every current hold of this name.")
+    @Option(names = "--hold", paramLabel = "NAME", description = "Release every current hold of this name.")
     private @Nullable String hold;
 
     @Option(

@@ -5,6 +5,10 @@ import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.server.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,14 +25,14 @@ public abstract class RunNodeCommand extends CliCommand {
             description = "The node's name in the cluster file.")
     private String name;
 
-    final int runNode(NodeEntry.Role role, boolean bootstrap) {
+    final int runNode(NodeEntry.Role role, boolean bootstrap, Runnable onFormed) {
         ClusterFile file = cluster.loadClusterFile();
         NodeEntry.Role actualRole = file.getNode(name).role();
         if (actualRole != role) {
             throw new IllegalArgumentException(
                     name + " is a " + actualRole + "; run `shardfence " + actualRole + " --node " + name + "`");
         }
-        NodeProcess.run(file, name, bootstrap);
+        NodeProcess.run(file, name, bootstrap, onFormed);
         throw new IllegalStateException("the node returned instead of ending the process");
     }
 
@@ -39,9 +43,26 @@ public abstract class RunNodeCommand extends CliCommand {
                 description = "Form the coordinator group. Only for a new cluster's first start.")
         private boolean bootstrap;
 
+        @Option(
+                names = "--bootstrap-marker",
+                paramLabel = "FILE",
+                description = "As --bootstrap if FILE exists. It is deleted once the cluster has formed.")
+        private @Nullable Path marker;
+
         @Override
         public Integer call() {
-            return runNode(NodeEntry.Role.COORDINATOR, bootstrap);
+            boolean hasMarker = marker != null && Files.exists(marker);
+            return runNode(NodeEntry.Role.COORDINATOR, bootstrap || hasMarker, this::deleteMarker);
+        }
+
+        private void deleteMarker() {
+            try {
+                if (marker != null) {
+                    Files.deleteIfExists(marker);
+                }
+            } catch (IOException e) {
+                printNotice("cannot delete the bootstrap marker: " + e);
+            }
         }
     }
 
@@ -49,7 +70,7 @@ public abstract class RunNodeCommand extends CliCommand {
     public static final class Server extends RunNodeCommand {
         @Override
         public Integer call() {
-            return runNode(NodeEntry.Role.SERVER, false);
+            return runNode(NodeEntry.Role.SERVER, false, () -> {});
         }
     }
 }

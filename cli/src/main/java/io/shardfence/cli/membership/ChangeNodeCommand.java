@@ -8,6 +8,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -15,12 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the membership in the coordinator log, and then in the cluster file. */
 abstract class ChangeNodeCommand extends ChangeCommand {
+    /** Returns the node that joins, if any. Its default ports depend on the nodes that {@code file} lists. */
+    abstract @Nullable NodeEntry createAddedNode(ClusterFile file);
+
     /** {@code removedName} is empty if no node leaves. */
-    final int changeMembership(AdminClient admin, @Nullable NodeEntry added, String removedName) {
-        List<String> removedNames = findRemovedNodes(admin);
+    final int changeMembership(AdminClient admin, String removedName) throws IOException, InterruptedException {
+        try (ClusterFileLock unused =
+                ClusterFileLock.acquireLock(getClusterFile().path(), getTimeout())) {
+            return changeMembership(admin, ClusterFile.load(getClusterFile().path()), removedName);
+        }
+    }
+
+    private int changeMembership(AdminClient admin, ClusterFile file, String removedName) throws IOException {
+        NodeEntry added = createAddedNode(file);
+        List<String> removedNames = findRemovedNodes(admin, file);
         if (added != null) {
             // Refuses an entry that the file could not hold, such as a port clash, before anything is recorded.
-            ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(getClusterFile(), removedNames), added, "");
+            ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(file, removedNames), added, "");
         }
         Command.Builder command = Command.newBuilder();
         command.getChangeNodeBuilder().setRemove(removedName);
@@ -36,8 +48,8 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     }
 
     /** Returns the nodes that the file marks as leaving and that the coordinator no longer lists. */
-    private List<String> findRemovedNodes(AdminClient admin) {
-        List<String> names = new ArrayList<>(getClusterFile().leavingNames());
+    private List<String> findRemovedNodes(AdminClient admin, ClusterFile file) {
+        List<String> names = new ArrayList<>(file.leavingNames());
         if (!names.isEmpty()) {
             admin.getShards().getNodesList().forEach(node -> names.remove(node.getName()));
         }
@@ -45,7 +57,8 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     }
 
     private void updateClusterFile(
-            CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames) {
+            CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
+            throws IOException {
         NodeEntry numbered = added == null
                 ? null
                 : ClusterFileEdits.withId(added, reply.getOutcome().getNodeId());
@@ -56,7 +69,8 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         } catch (RuntimeException e) {
             printNotice("The cluster has changed, but its file has not. Fix the cause below, and repeat this command"
                     + " with --id " + Text.quoteForShell(reply.getId()));
-            throw e;
+            // Exit code 2 would claim that nothing was recorded.
+            throw new IOException(e.getMessage(), e);
         }
     }
 

@@ -10,8 +10,10 @@ import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.NodeSummary;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,8 +58,13 @@ public final class NodeCommand extends CommandGroup {
         private NewNodeOptions options;
 
         @Override
-        protected int runCommand(AdminClient admin) {
-            return changeMembership(admin, options.createEntry(getClusterFile(), name, role, null), "");
+        protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+            return changeMembership(admin, "");
+        }
+
+        @Override
+        NodeEntry createAddedNode(ClusterFile file) {
+            return options.createEntry(file, name, role, null);
         }
     }
 
@@ -73,13 +80,16 @@ public final class NodeCommand extends CommandGroup {
         private NewNodeOptions options;
 
         @Override
-        protected int runCommand(AdminClient admin) {
-            ClusterFile file = getClusterFile();
+        protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+            return changeMembership(admin, requireName(oldName));
+        }
+
+        @Override
+        NodeEntry createAddedNode(ClusterFile file) {
             // In a retry the file may already list the new node instead of the old one.
             NodeEntry replacement = ClusterFileEdits.findNode(file, newName);
             NodeEntry.Role role = (replacement == null ? file.getNode(oldName) : replacement).role();
-            NodeEntry added = options.createEntry(file, newName, role, ClusterFileEdits.findNode(file, oldName));
-            return changeMembership(admin, added, requireName(oldName));
+            return options.createEntry(file, newName, role, ClusterFileEdits.findNode(file, oldName));
         }
     }
 
@@ -89,8 +99,14 @@ public final class NodeCommand extends CommandGroup {
         private String name;
 
         @Override
-        protected int runCommand(AdminClient admin) {
-            return changeMembership(admin, null, requireName(name));
+        protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+            return changeMembership(admin, requireName(name));
+        }
+
+        @Override
+        @Nullable
+        NodeEntry createAddedNode(ClusterFile file) {
+            return null;
         }
     }
 

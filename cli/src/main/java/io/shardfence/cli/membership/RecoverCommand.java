@@ -1,13 +1,16 @@
 package io.shardfence.cli.membership;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.WaitingGroup;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,10 +42,19 @@ public final class RecoverCommand extends ClusterCommand {
             throw new IllegalArgumentException("nothing was changed; confirm with --trust-disks");
         }
         RecoverReply.Builder result = RecoverReply.newBuilder();
-        groups.stream()
-                .map(WaitingGroup::getNode)
-                .distinct()
-                .forEach(name -> result.mergeFrom(admin.trustDisks(file.getNode(name))));
+        List<String> recoveredNames = new ArrayList<>();
+        for (String name : groups.stream().map(WaitingGroup::getNode).distinct().toList()) {
+            try {
+                result.mergeFrom(admin.trustDisks(file.getNode(name)));
+            } catch (AdminException e) {
+                // One node's refusal is not the command's, once that has taken effect on another.
+                throw recoveredNames.isEmpty()
+                        ? e
+                        : new AdminException(Outcomes.createRetryable("recovered " + String.join(", ", recoveredNames)
+                                + ", but not " + name + ": " + e.getOutcome().getReason()));
+            }
+            recoveredNames.add(name);
+        }
         printResult(
                 result.build(),
                 () -> groups.isEmpty()

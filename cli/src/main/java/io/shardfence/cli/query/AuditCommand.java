@@ -7,7 +7,6 @@ import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Pages;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
-import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.Json;
 import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.wire.AuditRecord;

@@ -1,21 +1,20 @@
 package io.shardfence.cli.data;
 
-import io.shardfence.fakes.Commands;
-import redis.clients.jedis.Jedis;
-import io.shardfence.api.data.KeyPage;
-import io.shardfence.api.local.LocalCluster;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
+import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
 
 @Timeout(300)
 class BackupRestoreTest {
@@ -103,7 +103,10 @@ class BackupRestoreTest {
         SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon");
 
         assertThat(TestRows.readRows(SOURCE)).isEqualTo(ROWS);
-        assertThat(SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon").get("replayed").asBoolean()).isTrue();
+        assertThat(SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon")
+                        .get("replayed")
+                        .asBoolean())
+                .isTrue();
     }
 
     @Test
@@ -190,12 +193,15 @@ class BackupRestoreTest {
             assertThatThrownBy(client.setIfAbsent(key, key)::join).hasMessageContaining(cause);
             assertThatThrownBy(client.scanKeys(KeyPage.FIRST, 1)::join).hasMessageContaining(cause);
         }
-        try (Jedis redis = new Jedis(TARGET.getFirstServer().host(), TARGET.getFirstServer().respPort())) {
+        try (Jedis redis = new Jedis(
+                TARGET.getFirstServer().host(), TARGET.getFirstServer().respPort())) {
             assertThatThrownBy(() -> redis.get(key)).hasMessageContaining(cause);
             assertThatThrownBy(() -> redis.scan("0")).hasMessageContaining(cause);
         }
         assertThat(TARGET.runCli("status").out()).contains(cause);
-        assertThat(TARGET.runJson(3, "backup", "--output", directory + "/partial").toString()).contains(cause);
+        assertThat(TARGET.runJson(3, "backup", "--output", directory + "/partial")
+                        .toString())
+                .contains(cause);
         String otherBackup = directory + "/other";
         SOURCE.runJson(0, "backup", "--output", otherBackup);
         assertThat(TARGET.runJson(3, "restore", otherBackup).toString()).contains("another backup");

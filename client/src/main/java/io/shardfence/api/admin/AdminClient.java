@@ -185,7 +185,8 @@ public final class AdminClient implements AutoCloseable {
         // This hedged query moves a responsive coordinator to the front of the rotation.
         getStatus();
         return withElapsedTime(startNs)
-                .runQuery(AdminRequest.newBuilder().setStepDown(StepDownRequest.newBuilder().setCaller(getUserName())))
+                .runQuery(AdminRequest.newBuilder()
+                        .setStepDown(StepDownRequest.newBuilder().setCaller(getUserName())))
                 .getStepDown();
     }
 
@@ -272,7 +273,10 @@ public final class AdminClient implements AutoCloseable {
         return (RecoverReply) runExchange(
                 new NodeRotation(List.of(node)),
                 new MessageExchange(
-                        "POST", HttpApi.RECOVER_PATH, Map.of("trust_disks", true, "caller", getUserName()), RecoverReply.getDefaultInstance()));
+                        "POST",
+                        HttpApi.RECOVER_PATH,
+                        Map.of("trust_disks", true, "caller", getUserName()),
+                        RecoverReply.getDefaultInstance()));
     }
 
     /** Sends any request and throws nothing: a failed query has {@code error}. See {@link Outcomes#getOutcome}. */

@@ -2,8 +2,6 @@ package io.shardfence.api.admin;
 
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -15,10 +13,11 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -110,7 +109,8 @@ final class HedgedCall<T> {
     }
 
     private T explainDenial(Attempt<T> denied) {
-        if (bestFailure.progress() == Progress.NOT_SENT || (!exchange.changesState() && bestFailure.progress() == Progress.NO_REPLY)) {
+        if (bestFailure.progress() == Progress.NOT_SENT
+                || (!exchange.changesState() && bestFailure.progress() == Progress.NO_REPLY)) {
             return denied.reply();
         }
         Outcome unknown = exchange.getOutcome(bestFailure.reply());

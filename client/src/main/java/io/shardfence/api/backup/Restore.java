@@ -53,7 +53,8 @@ public final class Restore {
     /** Ends the unfinished restore, so that the cluster serves the rows that it has. Rejected if there is none. */
     public static CommandReply abandonRestore(AdminClient admin, String id) {
         Command.Builder abandon = Command.newBuilder().setId(id);
-        abandon.getAbandonRestoreBuilder().setVersion(admin.getStatus().getRestore().getVersion());
+        abandon.getAbandonRestoreBuilder()
+                .setVersion(admin.getStatus().getRestore().getVersion());
         return admin.executeCommand(abandon.build());
     }
 
@@ -67,7 +68,8 @@ public final class Restore {
                 .toList();
         boolean resuming = Restores.isUnfinished(latest) || !markerStopIds.isEmpty();
         if (!resuming && KeyCounter.hasMoreKeysThan(client, 0)) {
-            if (latest.getState() != RestoreState.RESTORE_STATE_FINISHED || !latest.getBackup().equals(backup.getDigest())) {
+            if (latest.getState() != RestoreState.RESTORE_STATE_FINISHED
+                    || !latest.getBackup().equals(backup.getDigest())) {
                 throw createNotEmptyFailure();
             }
             RowLoader.compareRows(client, backup);
@@ -87,7 +89,8 @@ public final class Restore {
 
     /** Returns the restore token, once every shard requires it. */
     private long beginRestore(long expectedVersion) {
-        String source = String.valueOf(backup.getSnapshots().get(0).path().toAbsolutePath().getParent());
+        String source = String.valueOf(
+                backup.getSnapshots().get(0).path().toAbsolutePath().getParent());
         Command.Builder begin = Command.newBuilder().setId(id);
         begin.getBeginRestoreBuilder()
                 .setBackup(backup.getDigest())

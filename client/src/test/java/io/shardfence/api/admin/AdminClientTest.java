@@ -35,7 +35,8 @@ class AdminClientTest {
             "{\"id\":\"a\",\"replayed\":false,"
                     + "\"outcome\":{\"status\":\"retryable\",\"blockers\":[{\"move\":7,\"shards\":[1]}]}}");
     private static final Reply NO_LEADER = new Reply(503, "{\"outcome\":{\"status\":\"retryable\"}}");
-    private static final Reply DENIED = new Reply(401, "{\"outcome\":{\"status\":\"rejected\",\"reason\":\"wrong token\"}}");
+    private static final Reply DENIED =
+            new Reply(401, "{\"outcome\":{\"status\":\"rejected\",\"reason\":\"wrong token\"}}");
     private static final Reply SILENCE = new Reply(0, "");
 
     private final int basePort = Ports.findFreeRange(9);

@@ -82,7 +82,9 @@ final class AdminRequests {
         if (!request.hasCommand() || request.getCommand().getInvocation() != 0) {
             return request;
         }
-        return request.toBuilder().setCommand(request.getCommand().toBuilder().setInvocation(nextRequestId++)).build();
+        return request.toBuilder()
+                .setCommand(request.getCommand().toBuilder().setInvocation(nextRequestId++))
+                .build();
     }
 
     static AdminReply createRetryableReply(AdminRequest request, String reason) {

@@ -1,8 +1,8 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.Restores;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.DataReply;
@@ -301,7 +301,8 @@ final class DataOperations {
                 }
             }
             case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
-            case RESULT_CODE_RESTORE_FENCE -> failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
+            case RESULT_CODE_RESTORE_FENCE ->
+                failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
             case RESULT_CODE_INVALID -> failOperation(operation, Status.INVALID, "refused the request as invalid");
             default -> {
                 operation.ambiguousAttemptCount++;

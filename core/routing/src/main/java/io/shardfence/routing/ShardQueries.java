@@ -49,7 +49,8 @@ final class ShardQueries {
                     .defer(() -> callback.accept(QueryResult.createFailure(ResultCode.RESULT_CODE_OVERLOADED, reason)));
             return;
         }
-        Call call = new Call(node, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
+        Call call =
+                new Call(node, query.setRequestId(nextRequestId++).setRestoreToken(restoreToken), timeoutMs, callback);
         calls.put(query.getRequestId(), call);
         call.sendAttempt();
     }

@@ -1,7 +1,7 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CloseSnapshot;

@@ -31,7 +31,8 @@ class AdminRequestsTest {
         assertThat(hedge.node()).isNotEqualTo(first.node());
         assertThat(hedge.message().getCommand()).isEqualTo(first.message().getCommand());
         assertThat(hedge.message().getCommand().getInvocation()).isNotZero();
-        assertThat(hedge.message().getCommand().toBuilder().clearInvocation().build()).isEqualTo(STOP.getCommand());
+        assertThat(hedge.message().getCommand().toBuilder().clearInvocation().build())
+                .isEqualTo(STOP.getCommand());
 
         cluster.sendAdminReply(first, createReply(Outcome.newBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_OK)));
         cluster.sendAdminReply(hedge, createReply(Outcome.newBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_OK)));

@@ -102,7 +102,14 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
         }
         fields.remove(STOP_ID_FIELD, "");
         if (request.getCommand().getKeepWindows()) {
-            fields.put(SCHEDULE_FIELD, Map.of("time_zone", request.getCommand().getUpdateSettings().getSchedule().getTimeZone()));
+            fields.put(
+                    SCHEDULE_FIELD,
+                    Map.of(
+                            "time_zone",
+                            request.getCommand()
+                                    .getUpdateSettings()
+                                    .getSchedule()
+                                    .getTimeZone()));
         }
         if (request.getTimeoutMs() > 0) {
             fields.put(TIMEOUT_FIELD, request.getTimeoutMs());

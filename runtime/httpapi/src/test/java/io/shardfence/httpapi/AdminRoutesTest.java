@@ -34,7 +34,8 @@ class AdminRoutesTest {
     void everyCommandAndQueryHasARoute() {
         Stream<String> commands = getKinds(Command.getDescriptor())
                 // Nodes write these audit records themselves.
-                .filter(kind -> !kind.equals("step_down") && !kind.equals("trust_disks")).map(kind -> "command." + kind);
+                .filter(kind -> !kind.equals("step_down") && !kind.equals("trust_disks"))
+                .map(kind -> "command." + kind);
         Stream<String> queries = getKinds(AdminRequest.getDescriptor()).filter(kind -> !kind.equals("command"));
 
         assertThat(Stream.concat(commands, queries))

@@ -43,9 +43,11 @@ public final class NodeProcess {
     private final ClusterFile file;
     private final NodeEntry node;
     private final boolean bootstrap;
+    private final Runnable onFormed;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
-    private NodeProcess(ClusterFile file, NodeEntry node, boolean bootstrap) {
+    private NodeProcess(ClusterFile file, NodeEntry node, boolean bootstrap, Runnable onFormed) {
+        this.onFormed = onFormed;
         this.file = file;
         this.node = node;
         this.bootstrap = bootstrap;
@@ -55,10 +57,11 @@ public final class NodeProcess {
      * Starts the node and never returns. SIGTERM ends the process with exit code 0, and a failure with 1.
      *
      * @param bootstrap whether a coordinator without a replica founds the coordinator group
+     * @param onFormed runs once, on another thread, when a coordinator has applied an entry of the cluster's log
      * @throws ConfigException if the cluster file or the credentials do not allow the node to start
      */
-    public static void run(ClusterFile file, String nodeName, boolean bootstrap) {
-        NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap);
+    public static void run(ClusterFile file, String nodeName, boolean bootstrap, Runnable onFormed) {
+        NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed);
         process.checkBootstrap();
         ListenerSecurity security = ListenerSecurity.load(file, process.node);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> process.haltOnFailure(failure));
@@ -138,7 +141,12 @@ public final class NodeProcess {
         }
         CoordinatorNode coordinator = new CoordinatorNode(
                 env, logStore, stateStore, spec, bootstrap, CoordinatorRules.DEFAULT, RaftOptions.DEFAULT);
-        coordinator.setTopologyListener(client::setTopology);
+        CompletableFuture<Void> formed = new CompletableFuture<>();
+        var unused = formed.thenRunAsync(onFormed);
+        coordinator.setTopologyListener(topology -> {
+            client.setTopology(topology);
+            formed.complete(null);
+        });
         runtime.addEndpoint(coordinator);
         coordinator.start();
         return new NodeContext(

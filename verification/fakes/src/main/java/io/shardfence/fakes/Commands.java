@@ -1,11 +1,11 @@
 package io.shardfence.fakes;
 
-import io.shardfence.protocol.wire.EndRestoreCommand;
-import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.AbortCommand;
+import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DrainCommand;
+import io.shardfence.protocol.wire.EndRestoreCommand;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
@@ -95,16 +95,23 @@ public final class Commands {
     public static Command createRestoreBegin(String id, String backup, long expectedVersion) {
         return Command.newBuilder()
                 .setId(id)
-                .setBeginRestore(BeginRestoreCommand.newBuilder().setBackup(backup).setExpectedVersion(expectedVersion))
+                .setBeginRestore(
+                        BeginRestoreCommand.newBuilder().setBackup(backup).setExpectedVersion(expectedVersion))
                 .build();
     }
 
     public static Command createRestoreFinish(String id, long version) {
-        return Command.newBuilder().setId(id).setFinishRestore(EndRestoreCommand.newBuilder().setVersion(version)).build();
+        return Command.newBuilder()
+                .setId(id)
+                .setFinishRestore(EndRestoreCommand.newBuilder().setVersion(version))
+                .build();
     }
 
     public static Command createRestoreAbandon(String id, long version) {
-        return Command.newBuilder().setId(id).setAbandonRestore(EndRestoreCommand.newBuilder().setVersion(version)).build();
+        return Command.newBuilder()
+                .setId(id)
+                .setAbandonRestore(EndRestoreCommand.newBuilder().setVersion(version))
+                .build();
     }
 
     public static Command createSettingsUpdate(String id, Settings.Builder settings) {

@@ -6,6 +6,7 @@ import static io.shardfence.model.Specification.PROTOCOL_LIVENESS;
 import static io.shardfence.model.Specification.PROTOCOL_WITH_THREE_MOVES;
 import static io.shardfence.model.Specification.RECOVERY_WITH_FIVE_NODES;
 import static io.shardfence.model.Specification.RECOVERY_WITH_FOUR_NODES;
+import static io.shardfence.model.Specification.RESTORE;
 import static io.shardfence.model.Specification.ROLLBACK;
 
 /**
@@ -44,6 +45,7 @@ enum Bounds {
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
+    THREE_RESTORERS(RESTORE, "mayAbandon = true"),
 
     DEEP_THREE_MOVES(PROTOCOL_WITH_THREE_MOVES, "maxTerm = 3; maxDelayedDirectives = 0"),
     DEEP_THREE_TERMS(PROTOCOL, "maxTerm = 3"),

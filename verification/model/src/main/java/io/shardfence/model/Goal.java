@@ -15,6 +15,7 @@ enum Goal {
     RECOVERED_REPLICA_LEADS(Bounds.THREE_VOTERS, "RecoveredReplicaLeads"),
     RECOVERY_FOLLOWS_MEMBERSHIP(Bounds.REPLICA_REPLACEMENT, "RecoveryFollowsMembership"),
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
+    RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
     // These two show that RollbackIsFenced needs each of its exceptions.
     ELECTION_HIDES_ROLLBACK(Bounds.LOST_ENTRIES, "ElectionHidesRollback"),

@@ -48,7 +48,12 @@ public enum Race implements KnownRace {
     REPEATED_TERM_PASSES(Bounds.LOST_ENTRIES, "RollbackIsFenced", "Shards identify a term by its number alone."),
     VOLATILE_ROLLBACK(Bounds.LOST_ENTRIES, "RollbackIsFenced", "A detected rollback lives in the leader's memory."),
     DEPOSED_LEADER_LISTS(
-            Bounds.INTACT_LOG, "NoFalseRollback", "A deposed leader lists what it applied in a later term.");
+            Bounds.INTACT_LOG, "NoFalseRollback", "A deposed leader lists what it applied in a later term."),
+
+    LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
+    FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
+    UNVERSIONED_BEGIN(
+            Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A delayed begin resumes a restore that has ended.");
 
     private final Bounds bounds;
     private final String brokenProperty;

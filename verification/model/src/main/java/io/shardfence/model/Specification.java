@@ -10,7 +10,8 @@ enum Specification {
     RECOVERY_WITH_FOUR_NODES("recovery.pml", "NODES 4"),
     RECOVERY_WITH_FIVE_NODES("recovery.pml", "NODES 5"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
-    ROLLBACK("rollback.pml", "ACTIONS 4");
+    ROLLBACK("rollback.pml", "ACTIONS 4"),
+    RESTORE("restore.pml", "RESTORERS 3");
 
     /** The name of the LTL formula in explore.pml. */
     static final String LIVENESS_PROPERTY = "CommandsAreAnswered";

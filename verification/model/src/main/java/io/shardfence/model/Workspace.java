@@ -20,6 +20,7 @@ final class Workspace implements AutoCloseable {
             "properties.pml",
             "races.pml",
             "recovery.pml",
+            "restore.pml",
             "rollback.pml",
             "shard.pml",
             "state.pml",

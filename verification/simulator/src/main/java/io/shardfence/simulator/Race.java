@@ -1,6 +1,5 @@
 package io.shardfence.simulator;
 
-import java.util.function.Consumer;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.model.KnownRace;
 import io.shardfence.protocol.wire.Command;
@@ -14,6 +13,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.ShapedShardRules;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The known races. Each overrides the production rules that prevent it, so no server's configuration can reach it. */
 public enum Race implements KnownRace, RuleSet {

@@ -26,6 +26,9 @@ public final class SeededRun {
     /** In one seed of this many, writes to the state store take time, so that turns reach their time limits. */
     private static final int SLOW_STORE_SEED_INTERVAL = 5;
 
+    /** One seed of this many restores a backup, instead of running the ordinary workload. */
+    private static final int RESTORE_SEED_INTERVAL = 29;
+
     private static final long COPY_OUTAGE_MS = 12_000;
     private static final long LIVENESS_OPERATION_INTERVAL_MS = 100;
 
@@ -89,6 +92,10 @@ public final class SeededRun {
         } else {
             simulation.startCluster();
         }
+        if (isRestoreSeed(seed)) {
+            runRestore(faults);
+            return;
+        }
         DataWorkload data = new DataWorkload(
                 cluster, simulation.getCommittedState(), simulation.getRecorder(), triggers, timeScale);
         OperatorWorkload operators = new OperatorWorkload(
@@ -103,6 +110,18 @@ public final class SeededRun {
         data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
         new LivenessPhase(simulation, networkFaults).run(operators.getJobs(), data);
         simulation.checkHistory();
+    }
+
+    static boolean isRestoreSeed(long seed) {
+        return (seed + 1) % RESTORE_SEED_INTERVAL == 0;
+    }
+
+    private void runRestore(FaultInjector faults) {
+        RestoreWorkload restore = new RestoreWorkload(simulation);
+        faults.start();
+        simulation.getScheduler().runFor(Draws.drawLogUniform(random, 2_000, 20_000));
+        faults.stop();
+        restore.endRestore();
     }
 
     /** Without operators, whose stops would abort them, moves stall until the coordinator gives up on them. */

@@ -55,7 +55,8 @@ final class CommandHandler {
     void recordStepDown(String id, String caller) {
         Command.Builder command = Command.newBuilder().setId(id).setCaller(caller);
         command.getStepDownBuilder()
-                .setLeader(Membership.getNodeName(context.state().getTopology(), context.env().nodeId()))
+                .setLeader(Membership.getNodeName(
+                        context.state().getTopology(), context.env().nodeId()))
                 .setTerm(context.term());
         proposer.proposeNow(createAction(command.build()), result -> {});
     }

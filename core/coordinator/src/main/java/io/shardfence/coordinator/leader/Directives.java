@@ -1,8 +1,8 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.Restores;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;

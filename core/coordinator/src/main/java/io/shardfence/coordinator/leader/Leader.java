@@ -8,7 +8,6 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
-import io.shardfence.raft.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinator does as the leader of one term. It holds no state that a safety rule depends on. */
@@ -80,12 +79,16 @@ public final class Leader implements StateListener {
         if (call.getRequest().hasCommand()) {
             return stopGrace.submitCall(call);
         }
-        context.rules().answerQuery(() -> call.reply(queries.answerQuery(call.getRequest())), answer -> context.replica().confirmRead(confirmed -> {
-            // An unconfirmed read means that the leadership has ended, and the router then offers the call again.
-            if (confirmed && !closed && !call.isAnswered()) {
-                answer.run();
-            }
-        }));
+        context.rules()
+                .answerQuery(
+                        () -> call.reply(queries.answerQuery(call.getRequest())),
+                        answer -> context.replica().confirmRead(confirmed -> {
+                            // An unconfirmed read means that the leadership has ended, and the router then offers the
+                            // call again.
+                            if (confirmed && !closed && !call.isAnswered()) {
+                                answer.run();
+                            }
+                        }));
         return true;
     }
 

@@ -1,10 +1,10 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.Restores;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MoveSummary;
 import io.shardfence.protocol.wire.MovesReply;

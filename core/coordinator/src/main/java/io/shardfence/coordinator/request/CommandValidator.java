@@ -56,7 +56,9 @@ final class CommandValidator {
                 checkSettings(command.getUpdateSettings());
                 DailyWindows schedule = command.getUpdateSettings().getSchedule();
                 problems.checkCondition(
-                        !command.getKeepWindows() || (schedule.getWindowsCount() == 0 && !schedule.getTimeZone().isEmpty()),
+                        !command.getKeepWindows()
+                                || (schedule.getWindowsCount() == 0
+                                        && !schedule.getTimeZone().isEmpty()),
                         "a schedule needs windows, time_zone or both");
             }
             case REMOVE_RULE -> checkName("rule", command.getRemoveRule().getRule());

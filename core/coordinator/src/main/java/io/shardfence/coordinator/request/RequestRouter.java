@@ -180,13 +180,16 @@ public final class RequestRouter {
     }
 
     private void stepDown(PendingCall call, Leader leader, Replica replica) {
-        if (Membership.getMembers(topology.get(), NodeRole.NODE_ROLE_COORDINATOR).equals(List.of(env.nodeId()))) {
+        if (Membership.getMembers(topology.get(), NodeRole.NODE_ROLE_COORDINATOR)
+                .equals(List.of(env.nodeId()))) {
             call.reply(createRefusal(call.request, Outcomes.createRejected("there is no other coordinator")));
             return;
         }
         if (call.previousLeader != env.nodeId()) {
             call.previousLeader = env.nodeId();
-            leader.recordStepDown("step-down-" + Long.toHexString(call.forwardId), call.request.getStepDown().getCaller());
+            leader.recordStepDown(
+                    "step-down-" + Long.toHexString(call.forwardId),
+                    call.request.getStepDown().getCaller());
         }
         replica.stepDown();
     }

@@ -1,12 +1,8 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.Protos;
-import java.util.EnumSet;
-import java.util.Set;
-import io.shardfence.protocol.wire.StartCommand;
-import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
@@ -14,16 +10,20 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RestoreState;
+import io.shardfence.protocol.wire.StartCommand;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each operator command at most once, and records its arguments and outcome for good. */
 public final class CommandActions {
     private static final Outcome DRAINING = Outcomes.createRetryable("waiting for shards to apply committed moves");
-    private static final Set<Command.KindCase> KINDS_AFTER_ROLLBACK =
-            EnumSet.of(Command.KindCase.STOP, Command.KindCase.START, Command.KindCase.STEP_DOWN, Command.KindCase.TRUST_DISKS);
+    private static final Set<Command.KindCase> KINDS_AFTER_ROLLBACK = EnumSet.of(
+            Command.KindCase.STOP, Command.KindCase.START, Command.KindCase.STEP_DOWN, Command.KindCase.TRUST_DISKS);
 
     private final ClusterState state;
     private final StateContext context;
@@ -119,7 +119,9 @@ public final class CommandActions {
             context.traceEffect(effects -> effects.setReplayed(true));
             return new ActionResult(false, replayCommand(command, earlier));
         }
-        Outcome outcome = action.getInvalidIsFinal() ? runUnlessInvalid(command) : runCommand(command, action.getSilentServersList());
+        Outcome outcome = action.getInvalidIsFinal()
+                ? runUnlessInvalid(command)
+                : runCommand(command, action.getSilentServersList());
         if (outcome != null && !isDefinite(outcome)) {
             return new ActionResult(false, createUnrecordedReply(command, outcome));
         }
@@ -172,7 +174,13 @@ public final class CommandActions {
         }
         Outcome outcome = runCommand(command, List.of());
         if (outcome != null && outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID) {
-            context.store.put(key, AuditRecord.newBuilder().setCommand(command).setOutcome(outcome).build().toByteArray());
+            context.store.put(
+                    key,
+                    AuditRecord.newBuilder()
+                            .setCommand(command)
+                            .setOutcome(outcome)
+                            .build()
+                            .toByteArray());
         }
         return outcome;
     }
@@ -194,8 +202,10 @@ public final class CommandActions {
             case CHANGE_NODE -> state.membership.changeNode(command.getChangeNode());
             case ADD_SHARDS -> state.membership.addShards(command.getAddShards().getCount(), silentServers);
             case BEGIN_RESTORE -> state.restores.beginRestore(command);
-            case FINISH_RESTORE -> state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);
-            case ABANDON_RESTORE -> state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
+            case FINISH_RESTORE ->
+                state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);
+            case ABANDON_RESTORE ->
+                state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
             case STEP_DOWN, TRUST_DISKS -> Outcomes.createOk().build();
             case KIND_NOT_SET ->
                 throw new IllegalStateException(

@@ -1,7 +1,7 @@
 package io.shardfence.coordinator.state;
 
-import java.util.function.Consumer;
 import io.shardfence.protocol.wire.Command;
+import java.util.function.Consumer;
 
 /**
  * The safety rules of the coordinator. The simulator overrides one at a time to re-create the race that its comment

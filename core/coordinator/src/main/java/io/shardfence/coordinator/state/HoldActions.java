@@ -128,7 +128,8 @@ public final class HoldActions {
                 .toList();
         boolean isPlain = start.getHold().isEmpty() && start.getStopId().isEmpty();
         if (isPlain && matching.isEmpty()) {
-            return Outcomes.createRejected("there is no default hold to release; if you had placed one, another start released it, and chunks may have moved")
+            return Outcomes.createRejected(
+                            "there is no default hold to release; if you had placed one, another start released it, and chunks may have moved")
                     .toBuilder()
                     .addAllRemainingHolds(holdsByStopId.values())
                     .build();

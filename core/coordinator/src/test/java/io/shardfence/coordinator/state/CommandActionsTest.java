@@ -16,7 +16,9 @@ import io.shardfence.protocol.wire.UpdateTopology;
 import org.junit.jupiter.api.Test;
 
 class CommandActionsTest {
-    private static final Command RESHARD = Commands.createReshard("job", "0%..50%", 2).toBuilder().setInvocation(7).build();
+    private static final Command RESHARD = Commands.createReshard("job", "0%..50%", 2).toBuilder()
+            .setInvocation(7)
+            .build();
 
     private final StateScript script = new StateScript(4, 4);
 
@@ -28,7 +30,8 @@ class CommandActionsTest {
 
         assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_INVALID);
         assertThat(script.state.getActiveJobs()).isEmpty();
-        assertThat(script.runForStatus(RESHARD.toBuilder().setInvocation(8).build())).isEqualTo(OUTCOME_STATUS_OK);
+        assertThat(script.runForStatus(RESHARD.toBuilder().setInvocation(8).build()))
+                .isEqualTo(OUTCOME_STATUS_OK);
     }
 
     @Test
@@ -42,14 +45,24 @@ class CommandActionsTest {
 
     @Test
     void windowsAndTimeZoneChangeIndependently() {
-        script.runCommand(createScheduleUpdate("both", DailyWindows.newBuilder().addWindows("01:00-02:00").setTimeZone("Asia/Tokyo")).build());
+        script.runCommand(createScheduleUpdate(
+                        "both",
+                        DailyWindows.newBuilder().addWindows("01:00-02:00").setTimeZone("Asia/Tokyo"))
+                .build());
 
-        script.runCommand(createScheduleUpdate("windows", DailyWindows.newBuilder().addWindows("03:00-04:00")).build());
+        script.runCommand(
+                createScheduleUpdate("windows", DailyWindows.newBuilder().addWindows("03:00-04:00"))
+                        .build());
         assertThat(script.state.getSettings().getSchedule().getTimeZone()).isEqualTo("Asia/Tokyo");
-        script.runCommand(createScheduleUpdate("zone", DailyWindows.newBuilder().setTimeZone("UTC")).setKeepWindows(true).build());
+        script.runCommand(createScheduleUpdate("zone", DailyWindows.newBuilder().setTimeZone("UTC"))
+                .setKeepWindows(true)
+                .build());
 
         assertThat(script.state.getSettings().getSchedule())
-                .isEqualTo(DailyWindows.newBuilder().addWindows("03:00-04:00").setTimeZone("UTC").build());
+                .isEqualTo(DailyWindows.newBuilder()
+                        .addWindows("03:00-04:00")
+                        .setTimeZone("UTC")
+                        .build());
     }
 
     private static Command.Builder createScheduleUpdate(String id, DailyWindows.Builder schedule) {
@@ -57,10 +70,14 @@ class CommandActionsTest {
     }
 
     private void addActiveShard() {
-        script.runCommand(Command.newBuilder().setId("add").setAddShards(AddShardsCommand.newBuilder().setCount(1)).build());
+        script.runCommand(Command.newBuilder()
+                .setId("add")
+                .setAddShards(AddShardsCommand.newBuilder().setCount(1))
+                .build());
         script.applyAction(CoordinatorAction.newBuilder()
                 .setUpdateTopology(UpdateTopology.newBuilder()
                         .setExpectedVersion(script.state.getTopology().getVersion())
-                        .addShards(script.state.getTopology().getShards(2).toBuilder().setStatus(ShardStatus.SHARD_STATUS_ACTIVE))));
+                        .addShards(script.state.getTopology().getShards(2).toBuilder()
+                                .setStatus(ShardStatus.SHARD_STATUS_ACTIVE))));
     }
 }

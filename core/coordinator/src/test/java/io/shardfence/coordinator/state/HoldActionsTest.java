@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.wire.CoordinatorAction;
-import java.util.List;
 import static io.shardfence.fakes.Commands.createStart;
 import static io.shardfence.fakes.Commands.createStop;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT;
@@ -14,10 +12,12 @@ import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StopIds;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HoldActionsTest {
@@ -85,9 +85,11 @@ class HoldActionsTest {
     @Test
     void plainStartReleasesTheNewestStopOfItsCallerOrElseTheNewest() {
         for (String id : List.of("a1", "a2", "b1", "b2")) {
-            script.runCommand(createStop(id).toBuilder().setCaller(id.substring(0, 1)).build());
+            script.runCommand(
+                    createStop(id).toBuilder().setCaller(id.substring(0, 1)).build());
         }
-        script.runCommand(createStop("named", "backup").toBuilder().setCaller("a").build());
+        script.runCommand(
+                createStop("named", "backup").toBuilder().setCaller("a").build());
 
         assertThat(runPlainStart("first", "a").getReleasedList()).containsExactly("a2");
         assertThat(runPlainStart("second", "c").getReleasedList()).containsExactly("b2");
@@ -118,7 +120,9 @@ class HoldActionsTest {
         script.runCommand(createStop("second"));
         Command logged = createStart("start", StartCommand.newBuilder().setHold("default"));
 
-        Outcome outcome = script.applyAction(CoordinatorAction.newBuilder().setStart(logged)).reply().getOutcome();
+        Outcome outcome = script.applyAction(CoordinatorAction.newBuilder().setStart(logged))
+                .reply()
+                .getOutcome();
 
         assertThat(outcome.getReleasedList()).containsExactly("first", "second");
         assertThat(script.runCommand(createStart("start")).getOutcome()).isEqualTo(outcome);
@@ -203,6 +207,7 @@ class HoldActionsTest {
     }
 
     private Outcome runPlainStart(String id, String caller) {
-        return script.runCommand(createStart(id).toBuilder().setCaller(caller).build()).getOutcome();
+        return script.runCommand(createStart(id).toBuilder().setCaller(caller).build())
+                .getOutcome();
     }
 }

@@ -19,8 +19,10 @@ class RestoreActionsTest {
         script.runCommand(createRestoreBegin("first", "backup", 0));
         script.restoreFromCheckpoint();
 
-        assertThat(script.runForStatus(createRestoreBegin("other", "other-backup", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
-        assertThat(script.runForStatus(createRestoreBegin("second", "backup", 1))).isEqualTo(OUTCOME_STATUS_OK);
+        assertThat(script.runForStatus(createRestoreBegin("other", "other-backup", 1)))
+                .isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createRestoreBegin("second", "backup", 1)))
+                .isEqualTo(OUTCOME_STATUS_OK);
         assertThat(script.runForStatus(createRestoreFinish("late-finish", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(script.runForStatus(createRestoreAbandon("late-abandon", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(getToken()).isEqualTo(2);
@@ -31,7 +33,8 @@ class RestoreActionsTest {
         script.runCommand(createRestoreBegin("first", "backup", 0));
         script.runCommand(createRestoreFinish("finish", 1));
 
-        assertThat(script.runForStatus(createRestoreBegin("delayed", "backup", 1))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createRestoreBegin("delayed", "backup", 1)))
+                .isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(script.runForStatus(createRestoreAbandon("abandon", 2))).isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(getToken()).isZero();
     }

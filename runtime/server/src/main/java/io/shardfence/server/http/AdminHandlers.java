@@ -52,7 +52,9 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     private static AdminRequest stampCommand(AdminRequest request, String clientHost) {
         if (request.hasStepDown()) {
             String caller = formatCaller(request.getStepDown().getCaller(), clientHost);
-            return request.toBuilder().setStepDown(request.getStepDown().toBuilder().setCaller(caller)).build();
+            return request.toBuilder()
+                    .setStepDown(request.getStepDown().toBuilder().setCaller(caller))
+                    .build();
         } else if (!request.hasCommand()) {
             return request;
         }

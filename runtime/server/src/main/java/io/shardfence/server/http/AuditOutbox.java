@@ -43,7 +43,9 @@ final class AuditOutbox {
     void sendSavedCommands() {
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, FILE_PREFIX + "*" + FILE_SUFFIX)) {
             for (Path path : paths) {
-                Command command = ProtoBinder.LENIENT.bindFields(Json.parseObject(Files.readAllBytes(path)), Command.newBuilder()).build();
+                Command command = ProtoBinder.LENIENT
+                        .bindFields(Json.parseObject(Files.readAllBytes(path)), Command.newBuilder())
+                        .build();
                 context.runtime().execute(() -> sendCommand(command, () -> {}));
             }
         } catch (IOException e) {
@@ -53,23 +55,31 @@ final class AuditOutbox {
 
     /** Completes once {@code command} is durable, or cannot be: a full disk must not prevent a recovery. */
     CompletableFuture<Void> saveCommand(Command command) {
-        return CompletableFuture.runAsync(() -> DurableFiles.replaceFile(getPath(command), Json.formatText(command)), fileExecutor)
+        return CompletableFuture.runAsync(
+                        () -> DurableFiles.replaceFile(getPath(command), Json.formatText(command)), fileExecutor)
                 .exceptionally(failure -> {
-                    LOG.warn("command {} reaches the audit log only if this process keeps running: {}", command.getId(), failure.toString());
+                    LOG.warn(
+                            "command {} reaches the audit log only if this process keeps running: {}",
+                            command.getId(),
+                            failure.toString());
                     return null;
                 });
     }
 
     /** Retries until the coordinators have answered. It runs on the event loop. */
     void sendCommand(Command command, Runnable onRecorded) {
-        context.client().sendAdminRequest(AdminRequest.newBuilder().setCommand(command).build(), REQUEST_TIMEOUT_MS, reply -> {
-            if (Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
-                context.runtime().getEnvironment().scheduler().schedule(RETRY_DELAY_MS, () -> sendCommand(command, onRecorded));
-            } else {
-                fileExecutor.execute(() -> deleteFile(command));
-                onRecorded.run();
-            }
-        });
+        context.client()
+                .sendAdminRequest(AdminRequest.newBuilder().setCommand(command).build(), REQUEST_TIMEOUT_MS, reply -> {
+                    if (Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                        context.runtime()
+                                .getEnvironment()
+                                .scheduler()
+                                .schedule(RETRY_DELAY_MS, () -> sendCommand(command, onRecorded));
+                    } else {
+                        fileExecutor.execute(() -> deleteFile(command));
+                        onRecorded.run();
+                    }
+                });
     }
 
     private void deleteFile(Command command) {

@@ -1,13 +1,12 @@
 package io.shardfence.server.http;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.shardfence.protocol.wire.Command;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.HealthReply;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeReply;
@@ -18,6 +17,7 @@ import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.server.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +64,9 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
     }
 
     private CompletableFuture<Response> recoverReplicas(Request request) {
-        RecoverRequest recover = ProtoBinder.STRICT.bindFields(request.parseFields(), RecoverRequest.newBuilder()).build();
+        RecoverRequest recover = ProtoBinder.STRICT
+                .bindFields(request.parseFields(), RecoverRequest.newBuilder())
+                .build();
         if (recover.getCaller().length() > MAX_CALLER_LENGTH) {
             throw new InvalidInputException("field 'caller' must have at most " + MAX_CALLER_LENGTH + " characters");
         }
@@ -73,16 +75,24 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                     + " empty, recovering without its peers loses acknowledged writes and commands");
         }
         List<WaitingGroup> groups = getWaitingGroups();
-        Command record = createAuditRecord(AdminHandlers.formatCaller(recover.getCaller(), request.clientHost()), groups);
-        Response response = Response.createJson(200, RecoverReply.newBuilder().addAllRecoveredGroups(groups).build());
-        return outbox.saveCommand(record).thenComposeAsync(saved -> {
-            LOG.warn("{} overrides the recovery of {} replicas", request.clientHost(), groups.size());
-            context.raftHost().trustDisks();
-            CompletableFuture<Response> reply = new CompletableFuture<>();
-            outbox.sendCommand(record, () -> reply.complete(response));
-            context.runtime().getEnvironment().scheduler().schedule(AUDIT_WAIT_MS, () -> reply.complete(response));
-            return reply;
-        }, context.runtime());
+        Command record =
+                createAuditRecord(AdminHandlers.formatCaller(recover.getCaller(), request.clientHost()), groups);
+        Response response = Response.createJson(
+                200, RecoverReply.newBuilder().addAllRecoveredGroups(groups).build());
+        return outbox.saveCommand(record)
+                .thenComposeAsync(
+                        saved -> {
+                            LOG.warn("{} overrides the recovery of {} replicas", request.clientHost(), groups.size());
+                            context.raftHost().trustDisks();
+                            CompletableFuture<Response> reply = new CompletableFuture<>();
+                            outbox.sendCommand(record, () -> reply.complete(response));
+                            context.runtime()
+                                    .getEnvironment()
+                                    .scheduler()
+                                    .schedule(AUDIT_WAIT_MS, () -> reply.complete(response));
+                            return reply;
+                        },
+                        context.runtime());
     }
 
     private Command createAuditRecord(String caller, List<WaitingGroup> groups) {

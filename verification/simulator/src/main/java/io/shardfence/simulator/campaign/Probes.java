@@ -9,6 +9,7 @@ import io.shardfence.simulator.fault.FaultKind;
 import io.shardfence.simulator.invariant.MembershipInvariant;
 import io.shardfence.simulator.workload.OperatorAction;
 import io.shardfence.simulator.workload.ResendingClient;
+import io.shardfence.simulator.workload.RestoreProbe;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class Probes {
                         ClientProbe.values(),
                         FaultKind.values(),
                         OperatorAction.values(),
+                        RestoreProbe.values(),
                         Trigger.values(),
                         ResendingClient.Probe.values(),
                         MembershipInvariant.Probe.values())

@@ -77,9 +77,14 @@ public final class SimulatedCluster {
     }
 
     public SimulatedClient startClient() {
+        return startClient(0);
+    }
+
+    public SimulatedClient startClient(long restoreToken) {
         FakeProcess process = scheduler.createProcess();
         FakePort port = network.connect(--lastClientAddress, process);
-        ClusterClient client = new ClusterClient(port.createEnvironment(new ProbeTracer()), clusterFile.getTopology());
+        ClusterClient client =
+                new ClusterClient(port.createEnvironment(new ProbeTracer()), clusterFile.getTopology(), restoreToken);
         port.addEndpoint(client);
         SimulatedClient started = new SimulatedClient(lastClientAddress, process, client);
         clients.add(started);

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Draws commands of every kind. It sees the committed topology, as an operator who has just read it does. */
-final class CommandGenerator {
+public final class CommandGenerator {
     static final List<String> HOLD_NAMES = List.of("default", "backup", "upgrade");
     private static final int RECENT_JOB_COUNT = 3;
     private static final int MAX_SHARD_COUNT = 7;
@@ -34,7 +34,7 @@ final class CommandGenerator {
     private int nextNodeNumber = FIRST_ADDED_NODE_NUMBER;
     private boolean hasRemovedCoordinator;
 
-    CommandGenerator(SimulatedCluster cluster, Recorder recorder, RandomGenerator random) {
+    public CommandGenerator(SimulatedCluster cluster, Recorder recorder, RandomGenerator random) {
         this.cluster = cluster;
         this.recorder = recorder;
         this.random = random;
@@ -69,7 +69,7 @@ final class CommandGenerator {
         return random.nextBoolean() ? byHold.build() : Commands.createStartByStopId(id, stop.getId());
     }
 
-    Command drawReshard() {
+    public Command drawReshard() {
         int startPercent = random.nextInt(90);
         int endPercent = Math.min(100, startPercent + (int) Draws.drawLogUniform(random, 10, 100));
         List<Integer> shards = Stream.generate(this::drawShard)
@@ -118,7 +118,7 @@ final class CommandGenerator {
                 .build();
     }
 
-    Optional<Command> drawShardAddition() {
+    public Optional<Command> drawShardAddition() {
         return cluster.getTopology().getShardsCount() >= MAX_SHARD_COUNT
                 ? Optional.empty()
                 : Optional.of(createCommand("add-shards")

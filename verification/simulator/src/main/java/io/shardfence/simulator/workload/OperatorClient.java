@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.HistoryQuery;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.JobQuery;
 import io.shardfence.protocol.wire.MapQuery;
+import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.OwnershipChange;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StepDownRequest;
@@ -60,6 +61,20 @@ public final class OperatorClient {
             recorder.recordReply(command, invokeNs, reply.getCommand());
             callback.accept(reply.getCommand());
         });
+    }
+
+    /** Reads the reply that a retry of {@code command} would get, and records it as that of a retry. */
+    public void readOutcome(Command command, long timeoutMs, Consumer<AdminReply> callback) {
+        long invokeNs = recorder.readClockNs();
+        sendRequest(
+                AdminRequest.newBuilder().setOutcome(OutcomeQuery.newBuilder().setId(command.getId())),
+                timeoutMs,
+                reply -> {
+                    if (reply.hasCommand()) {
+                        recorder.recordReply(command, invokeNs, reply.getCommand());
+                    }
+                    callback.accept(reply);
+                });
     }
 
     public void sendRequest(AdminRequest.Builder request, long timeoutMs, Consumer<AdminReply> callback) {

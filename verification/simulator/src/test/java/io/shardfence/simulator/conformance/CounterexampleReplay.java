@@ -5,6 +5,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.model.Step;
 import io.shardfence.model.TraceEvent;
 import io.shardfence.model.TraceEvent.Kind;
+import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -162,9 +163,12 @@ final class CounterexampleReplay {
         }
     }
 
+    /** A retry itself always passes through the log, so only the query of its outcome could be answered from memory. */
     private boolean retryAtDeposedLeader(Command stop) {
         deposedLeader.getProcess().resume();
-        return sendCommand(deposedLeaderOperator, stop);
+        AdminReply reply =
+                simulation.awaitResult(callback -> deposedLeaderOperator.readOutcome(stop, STEP_TIMEOUT_MS, callback));
+        return reply.getCommand().getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_OK;
     }
 
     private boolean applyCommit(int shard) {

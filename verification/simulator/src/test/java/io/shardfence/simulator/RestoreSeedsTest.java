@@ -1,0 +1,29 @@
+package io.shardfence.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.workload.RestoreProbe;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RestoreSeedsTest {
+    private static final int SEED_COUNT = 30;
+
+    @Test
+    void restoreSeedsPassAndHitEveryRestoreProbe() {
+        List<RunResult> results = LongStream.iterate(1, seed -> seed + 1)
+                .filter(SeededRun::isRestoreSeed)
+                .limit(SEED_COUNT)
+                .mapToObj(seed -> new SeededRun(seed, RuleSet.PRODUCTION).run())
+                .toList();
+
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.describeFailure())
+                        .as("seed %d", result.seed())
+                        .isEmpty());
+        assertThat(results.stream().<Object>flatMap(result -> result.probeCounts().keySet().stream()))
+                .containsAll(List.of(RestoreProbe.values()));
+    }
+}
