@@ -77,7 +77,9 @@ class UncommittedSuffixTest {
         RaftAppliedState checkpoint =
                 log.describeEntry(commitIndex + 1).toBuilder().setTerm(term + 1).build();
 
-        log.restore(new LogStore.RecoveredLog(TestCluster.GROUP, ByteString.EMPTY, 1, terms), checkpoint);
+        log.restore(
+                new LogStore.RecoveredLog(TestCluster.GROUP, ByteString.EMPTY, 1, terms, new byte[terms.length]),
+                checkpoint);
 
         assertThat(log.getLastPosition()).isEqualTo(new LogPosition(term + 1, commitIndex + 1));
     }

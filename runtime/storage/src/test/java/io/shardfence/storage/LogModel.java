@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The expected contents of a log store, as an immutable value. */
 public record LogModel(Map<Integer, Group> groups) {
@@ -60,7 +61,9 @@ public record LogModel(Map<Integer, Group> groups) {
         for (LogStore.RecoveredLog log : logs) {
             List<Entry> entries = new ArrayList<>();
             for (long term : log.terms()) {
-                entries.add(new Entry(term, store.read(log.group(), log.firstIndex() + entries.size())));
+                ByteString payload = store.read(log.group(), log.firstIndex() + entries.size());
+                assertThat(log.tags()[entries.size()]).isEqualTo(LogStore.getTag(payload));
+                entries.add(new Entry(term, payload));
             }
             groups.put(log.group(), new Group(log.metadata(), log.firstIndex(), entries));
         }
@@ -72,6 +75,27 @@ public record LogModel(Map<Integer, Group> groups) {
             for (int i = 0; i < group.entries().size(); i++) {
                 assertThat(store.read(id, group.firstIndex() + i))
                         .isEqualTo(group.entries().get(i).payload());
+            }
+        });
+    }
+
+    /** Starts to read each group from a random entry, and checks the result against the present contents. */
+    public void startReads(LogStore store, Random random, AtomicInteger pendingCount) {
+        groups.forEach((id, group) -> {
+            if (!group.entries().isEmpty()) {
+                int skippedCount = random.nextInt(group.entries().size());
+                List<ByteString> expected = group.entries().stream()
+                        .skip(skippedCount)
+                        .map(Entry::payload)
+                        .toList();
+                long firstIndex = group.firstIndex() + skippedCount;
+                assertThat(store.getPayloadByteCount(id, firstIndex, firstIndex + expected.size()))
+                        .isEqualTo(expected.stream().mapToLong(ByteString::size).sum());
+                pendingCount.incrementAndGet();
+                store.readEntries(id, firstIndex, random.nextInt(3_000), payloads -> {
+                    assertThat(payloads).isNotEmpty().isEqualTo(expected.subList(0, payloads.size()));
+                    pendingCount.decrementAndGet();
+                });
             }
         });
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,51 @@ class LogStoreContractTest {
             store = binding.restart();
             assertThat(store.recover().get(0).terms()).containsExactly(3);
             assertThat(store.read(7, 1).toByteArray()).isEqualTo(bytes);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "rocksdb", "segmented"})
+    void asynchronousReadReturnsTheEntriesAsOfItsCall(String name) {
+        Random random = new Random(3);
+        try (StoreBinding<LogStore> binding = StoreBinding.createLogBinding(name, directory)) {
+            LogStore store = binding.restart();
+            LogModel model = LogModel.recoverContents(store);
+            AtomicInteger pendingCount = new AtomicInteger();
+            for (int write = 0; write < 3_000; write++) {
+                model = model.performRandomWrite(store, random);
+                if (random.nextInt(10) == 0) {
+                    model.startReads(store, random, pendingCount);
+                    store.sync(() -> {});
+                } else if (random.nextInt(100) == 0) {
+                    syncLog(binding, store);
+                }
+            }
+            binding.waitUntil(() -> pendingCount.get() == 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "segmented"})
+    void compactingTheExcessEntriesBringsTheStoreWithinItsBudget(String name) {
+        ByteString payload = ByteString.copyFrom(new byte[500]);
+        try (StoreBinding<LogStore> binding = StoreBinding.createLogBinding(name, directory)) {
+            LogStore store = binding.restart();
+            assertThat(store.recover()).isEmpty();
+            for (int index = 1; index <= 10; index++) {
+                store.append(1, index, 1, payload);
+                store.append(2, index, 1, payload);
+            }
+            assertThat(store.findLastExcessIndex(1, store.getByteCount())).isZero();
+            assertThat(store.findLastExcessIndex(2, 0)).isEqualTo(10);
+
+            for (int group = 1; group <= 2; group++) {
+                assertThat(store.findLastExcessIndex(group, 5_000)).isBetween(5L, 6L);
+                store.compact(group, store.findLastExcessIndex(group, 5_000) + 1);
+            }
+            syncLog(binding, store);
+
+            assertThat(store.getByteCount()).isBetween(4_000L, 7_500L);
         }
     }
 

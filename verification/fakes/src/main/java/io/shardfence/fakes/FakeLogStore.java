@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.LogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** A {@link LogStore} on a {@link FakeDisk}. Like the real one, it runs one fsync at a time for all waiting callers. */
 public final class FakeLogStore implements LogStore {
@@ -58,6 +59,34 @@ public final class FakeLogStore implements LogStore {
     public ByteString read(int group, long index) {
         disk.checkReadable(process);
         return image.read(group, index);
+    }
+
+    @Override
+    public void readEntries(int group, long firstIndex, int maxBytes, Consumer<List<ByteString>> onPayloads) {
+        disk.checkReadable(process);
+        List<ByteString> payloads = image.readEntries(group, firstIndex, maxBytes);
+        disk.scheduleTableOperation(process, () -> onPayloads.accept(payloads));
+    }
+
+    @Override
+    public long getPayloadByteCount(int group, long firstIndex, long endIndex) {
+        return LongStream.range(firstIndex, endIndex)
+                .map(index -> image.read(group, index).size())
+                .sum();
+    }
+
+    @Override
+    public long getByteCount() {
+        return image.getByteCount();
+    }
+
+    /** The fake never copies entries, so its oldest entry holds all later space. */
+    @Override
+    public void setByteLimit(long byteCount) {}
+
+    @Override
+    public long findLastExcessIndex(int group, long byteCount) {
+        return image.findLastExcessIndex(group, byteCount);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.shardfence.protocol.env;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The Raft logs and hard states of all groups of a process, with one group-commit fsync. Writes are buffered and never
@@ -26,13 +27,42 @@ public interface LogStore {
     /** Discards the group's entries and metadata. */
     void removeGroup(int group);
 
-    /** Returns the payload of an entry that was appended, synced or not, and neither discarded nor compacted. */
+    /**
+     * Returns the payload of an entry that was appended, synced or not, and neither discarded nor compacted. It waits for
+     * the disk, so it is only for the start.
+     */
     ByteString read(int group, long index);
 
-    /** Runs {@code onDurable} when all earlier writes are durable. Callbacks run in the order of the calls. */
+    /**
+     * Reads the payloads from {@code firstIndex} on, as they are at the call, until the log ends or they hold about {@code
+     * maxBytes}. There is at least one. The callback never runs within the call.
+     */
+    void readEntries(int group, long firstIndex, int maxBytes, Consumer<List<ByteString>> onPayloads);
+
+    /** Returns the size of the payloads from {@code firstIndex} up to, but excluding, {@code endIndex}. */
+    long getPayloadByteCount(int group, long firstIndex, long endIndex);
+
+    /** Returns the disk space in use, including that of discarded entries which share a file with others. */
+    long getByteCount();
+
+    /** Above {@code byteCount} the store frees space eagerly, even if it must copy entries. No write is refused. */
+    void setByteLimit(long byteCount);
+
+    /**
+     * Returns the index through which {@code group} must be compacted so that the entries of all groups fit into the
+     * newest {@code byteCount} bytes of the store, and into its memory. It is 0 if they do.
+     */
+    long findLastExcessIndex(int group, long byteCount);
+
+    /** Runs {@code onDurable} when all earlier writes are durable, in the order of the calls. A full disk delays it. */
     void sync(Runnable onDurable);
 
-    /** {@code terms[i]} is the term of the entry at {@code firstIndex + i}. */
+    /** Returns the first byte of {@code payload}, or 0, by which the start finds the few entries that it must read. */
+    static byte getTag(ByteString payload) {
+        return payload.isEmpty() ? 0 : payload.byteAt(0);
+    }
+
+    /** {@code terms[i]} is the term of the entry at {@code firstIndex + i}, and {@code tags[i]} its {@link #getTag}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared; millions of terms must not be boxed.
-    record RecoveredLog(int group, ByteString metadata, long firstIndex, long[] terms) {}
+    record RecoveredLog(int group, ByteString metadata, long firstIndex, long[] terms, byte[] tags) {}
 }

@@ -2,10 +2,12 @@ package io.shardfence.storage.rocks;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.env.LogStore;
 import io.shardfence.storage.ClosableLogStore;
 import io.shardfence.storage.GroupCommitter;
 import io.shardfence.storage.StorageException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WALRecoveryMode;
@@ -34,10 +38,12 @@ public final class RocksLogStore implements ClosableLogStore {
     private final WriteBatch batch;
     private final GroupCommitter<RocksDB> committer;
     private final Map<Integer, Group> groups = new TreeMap<>();
+    private final Executor logicExecutor;
     private boolean hasUnsyncedWrites;
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksLogStore(Path directory, Executor logicExecutor) {
+        this.logicExecutor = logicExecutor;
         instance = new RocksInstance(directory);
         instance.getOptions().setManualWalFlush(true).setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
         writeOptions = instance.registerResource(new WriteOptions());
@@ -50,6 +56,7 @@ public final class RocksLogStore implements ClosableLogStore {
     @Override
     public List<RecoveredLog> recover() {
         Map<Integer, LongArrayList> termsByGroup = new TreeMap<>();
+        Map<Integer, ByteArrayOutputStream> tagsByGroup = new TreeMap<>();
         reader.scan(createKey(0, HEADER_INDEX), createKey(Integer.MAX_VALUE, END_INDEX), (key, value) -> {
             int id = ByteBuffer.wrap(key).getInt();
             long index = ByteBuffer.wrap(key).getLong(Integer.BYTES);
@@ -61,6 +68,9 @@ public final class RocksLogStore implements ClosableLogStore {
                 group.metadata = getPayload(value);
             } else if (index == group.nextIndex++) {
                 terms.add(number);
+                tagsByGroup
+                        .computeIfAbsent(id, unused -> new ByteArrayOutputStream())
+                        .write(LogStore.getTag(getPayload(value)));
             } else {
                 throw StorageException.forCorruption("the log of group " + id + " has a gap before index " + index);
             }
@@ -69,7 +79,12 @@ public final class RocksLogStore implements ClosableLogStore {
         List<RecoveredLog> logs = new ArrayList<>();
         termsByGroup.forEach((id, terms) -> {
             Group group = getGroup(id);
-            logs.add(new RecoveredLog(id, group.metadata, group.firstIndex, terms.toLongArray()));
+            logs.add(new RecoveredLog(
+                    id,
+                    group.metadata,
+                    group.firstIndex,
+                    terms.toLongArray(),
+                    tagsByGroup.getOrDefault(id, new ByteArrayOutputStream()).toByteArray()));
         });
         return logs;
     }
@@ -130,6 +145,39 @@ public final class RocksLogStore implements ClosableLogStore {
             throw new IllegalArgumentException("group " + id + " has no entry at index " + index);
         }
         return getPayload(value);
+    }
+
+    @Override
+    public void readEntries(int id, long firstIndex, int maxBytes, Consumer<List<ByteString>> onPayloads) {
+        List<ByteString> payloads = new ArrayList<>();
+        long byteCount = 0;
+        do {
+            ByteString payload = read(id, firstIndex + payloads.size());
+            payloads.add(payload);
+            byteCount += payload.size();
+        } while (byteCount < maxBytes && firstIndex + payloads.size() < getGroup(id).nextIndex);
+        logicExecutor.execute(() -> onPayloads.accept(payloads));
+    }
+
+    @Override
+    public long getPayloadByteCount(int id, long firstIndex, long endIndex) {
+        return LongStream.range(firstIndex, endIndex)
+                .map(index -> read(id, index).size())
+                .sum();
+    }
+
+    /** This store does not measure itself, and so retains nothing for a lagging replica. */
+    @Override
+    public long getByteCount() {
+        return 0;
+    }
+
+    @Override
+    public void setByteLimit(long byteCount) {}
+
+    @Override
+    public long findLastExcessIndex(int id, long byteCount) {
+        return getGroup(id).nextIndex - 1;
     }
 
     @Override

@@ -4,16 +4,22 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** One group's metadata, and where each of its entries is stored. */
+/** One group's metadata, and where each of its entries is stored. An entry takes 20 bytes of memory. */
 final class GroupLog {
     /** During replay, the location of an entry whose segment was freed. A later record relocates or discards it. */
     static final long MISSING = 0;
 
+    private static final int MIN_CAPACITY = 1_024;
+
     private final SegmentList segments;
     private final LongArrayList locations = new LongArrayList();
     private final IntArrayList sizes = new IntArrayList();
-    private final LongArrayList terms = new LongArrayList();
+    /** The tag is in the lowest byte. */
+    private final LongArrayList termsAndTags = new LongArrayList();
+
     private long firstIndex = 1;
+    /** The slots before this one belong to compacted entries. */
+    private int firstSlot;
 
     ByteString metadata = ByteString.EMPTY;
 
@@ -26,7 +32,7 @@ final class GroupLog {
     }
 
     long getNextIndex() {
-        return firstIndex + locations.size();
+        return firstIndex + locations.size() - firstSlot;
     }
 
     boolean hasEntry(long index) {
@@ -42,56 +48,93 @@ final class GroupLog {
     }
 
     long[] copyTerms() {
-        return terms.toLongArray();
+        return termsAndTags
+                .longStream()
+                .skip(firstSlot)
+                .map(value -> value >> Byte.SIZE)
+                .toArray();
+    }
+
+    byte[] copyTags() {
+        byte[] tags = new byte[termsAndTags.size() - firstSlot];
+        for (int position = 0; position < tags.length; position++) {
+            tags[position] = (byte) termsAndTags.getLong(firstSlot + position);
+        }
+        return tags;
+    }
+
+    /** Returns the last entry stored below {@code location}, or 0. Relocation leaves locations in any order. */
+    long findLastIndexBelow(long location) {
+        for (long index = getNextIndex() - 1; index >= firstIndex; index--) {
+            if (getLocation(index) < location) {
+                return index;
+            }
+        }
+        return 0;
     }
 
     /** Discards the entries from {@code nextIndex} onwards, or adds missing ones up to it. */
     void setNextIndex(long nextIndex) {
-        int entryCount = getSlot(nextIndex);
-        releaseSlots(entryCount, locations.size());
+        int slotCount = getSlot(nextIndex);
+        releaseSlots(slotCount, locations.size());
         // add() grows the arrays geometrically. size() would copy them for every entry.
-        while (locations.size() < entryCount) {
+        while (locations.size() < slotCount) {
             locations.add(MISSING);
             sizes.add(0);
-            terms.add(0);
+            termsAndTags.add(0);
         }
-        locations.size(entryCount);
-        sizes.size(entryCount);
-        terms.size(entryCount);
+        locations.size(slotCount);
+        sizes.size(slotCount);
+        termsAndTags.size(slotCount);
     }
 
-    void setEntry(LogRecord record, long location) {
-        int slot = getSlot(record.index());
+    void setEntry(long index, long term, byte tag, long location, int size) {
+        int slot = getSlot(index);
         releaseSlots(slot, slot + 1);
         locations.set(slot, location);
-        sizes.set(slot, record.getSize());
-        terms.set(slot, record.term());
-        segments.addLiveBytes(location, record.getSize());
+        sizes.set(slot, size);
+        termsAndTags.set(slot, term << Byte.SIZE | Byte.toUnsignedLong(tag));
+        segments.addLiveEntries(location, 1, size);
     }
 
     /** Discards the entries below {@code newFirstIndex}, which is at most the next index. */
     void compact(long newFirstIndex) {
-        int entryCount = getSlot(newFirstIndex);
-        releaseSlots(0, entryCount);
-        locations.removeElements(0, entryCount);
-        sizes.removeElements(0, entryCount);
-        terms.removeElements(0, entryCount);
+        int newFirstSlot = getSlot(newFirstIndex);
+        releaseSlots(firstSlot, newFirstSlot);
+        firstSlot = newFirstSlot;
         firstIndex = newFirstIndex;
+        // Each call on a long log would otherwise move all of it.
+        if (firstSlot >= locations.size() / 4) {
+            removeCompactedSlots();
+        }
     }
 
     void reset(long nextIndex) {
-        setNextIndex(firstIndex);
+        compact(getNextIndex());
         firstIndex = nextIndex;
     }
 
     private int getSlot(long index) {
-        return Math.toIntExact(index - firstIndex);
+        return Math.toIntExact(index - firstIndex + firstSlot);
+    }
+
+    private void removeCompactedSlots() {
+        int capacity = Math.max(MIN_CAPACITY, locations.size());
+        locations.removeElements(0, firstSlot);
+        sizes.removeElements(0, firstSlot);
+        termsAndTags.removeElements(0, firstSlot);
+        firstSlot = 0;
+        if (locations.elements().length / 2 > capacity) {
+            locations.trim(capacity);
+            sizes.trim(capacity);
+            termsAndTags.trim(capacity);
+        }
     }
 
     private void releaseSlots(int startSlot, int endSlot) {
         for (int slot = startSlot; slot < endSlot; slot++) {
             if (locations.getLong(slot) != MISSING) {
-                segments.addLiveBytes(locations.getLong(slot), -sizes.getInt(slot));
+                segments.addLiveEntries(locations.getLong(slot), -1, -sizes.getInt(slot));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.shardfence.storage.segment;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.LogStore;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,13 +11,19 @@ final class LogIndex {
     final Map<Integer, GroupLog> groups = new TreeMap<>();
 
     void applyRecord(LogRecord record, long location) {
+        applyRecord(record, location, record.getSize());
+    }
+
+    /** The payload of an entry may be cut to its first byte. {@code size} is that of the whole record. */
+    void applyRecord(LogRecord record, long location, int size) {
         switch (record.type()) {
-            case APPEND -> {
+            case APPEND, RELOCATE -> {
                 GroupLog group = getGroup(record.group());
-                group.setNextIndex(record.index() + 1);
-                group.setEntry(record, location);
+                if (record.type() == LogRecord.Type.APPEND) {
+                    group.setNextIndex(record.index() + 1);
+                }
+                group.setEntry(record.index(), record.term(), LogStore.getTag(record.payload()), location, size);
             }
-            case RELOCATE -> getGroup(record.group()).setEntry(record, location);
             case SAVE_METADATA -> setMetadata(getGroup(record.group()), record);
             case RESET -> getGroup(record.group()).reset(record.index());
             case COMPACT -> getGroup(record.group()).compact(record.index());

@@ -14,8 +14,6 @@ import java.util.stream.Stream;
 
 /** Rebuilds the index from the segment files, and tells a torn tail from corruption. */
 final class LogRecovery {
-    private static final int MAX_TRANSFER_BYTES = 256 << 10;
-
     private final LogIndex index = new LogIndex();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
@@ -54,7 +52,11 @@ final class LogRecovery {
     /** A segment is synced up to its END_SEGMENT before the next one is created, so only the newest may be torn. */
     private void replaySegment(Segment segment, boolean newest) throws IOException {
         index.segments.add(segment);
-        readFile(segment.path);
+        segment.summaryRequested = !newest && SegmentSummary.replay(segment, index);
+        if (segment.summaryRequested) {
+            return;
+        }
+        buffer = Segment.readFile(segment.path, buffer);
         syncedOffset = 0;
         LogRecord record = LogRecord.decode(buffer, 0, segment.salt);
         while (record != null && record.type() != LogRecord.Type.END_SEGMENT) {
@@ -87,20 +89,6 @@ final class LogRecovery {
         return false;
     }
 
-    /** Reads in pieces, because the JDK keeps a direct buffer as large as a thread's largest read. */
-    private void readFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            int size = Math.toIntExact(channel.size());
-            buffer = size > buffer.capacity() ? ByteBuffer.allocate(size) : buffer.clear();
-            while (buffer.position() < size) {
-                if (channel.read(buffer.limit(Math.min(size, buffer.position() + MAX_TRANSFER_BYTES))) < 0) {
-                    throw new IOException(path + " shrank while it was read");
-                }
-            }
-            buffer.flip();
-        }
-    }
-
     private static void checkComplete(Path directory, int id, GroupLog group) {
         for (long entryIndex = group.getFirstIndex(); entryIndex < group.getNextIndex(); entryIndex++) {
             if (group.getLocation(entryIndex) == GroupLog.MISSING) {
@@ -118,7 +106,7 @@ final class LogRecovery {
         try (FileChannel channel = FileChannel.open(segment.path, StandardOpenOption.WRITE)) {
             for (int offset = syncedOffset; offset < segment.byteCount; ) {
                 offset += channel.write(
-                        buffer.slice(offset, Math.min(MAX_TRANSFER_BYTES, segment.byteCount - offset)), offset);
+                        buffer.slice(offset, Math.min(Segment.MAX_TRANSFER_BYTES, segment.byteCount - offset)), offset);
             }
             channel.truncate(segment.byteCount).force(true);
         }

@@ -1,12 +1,17 @@
 package io.shardfence.storage.segment;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
-/** Picks the entries to copy out of the oldest segment, so that an idle group cannot keep later segments from being freed. */
+/** Picks the entries to copy out of the oldest segment, so that a slow group cannot keep later segments from being freed. */
 final class RelocationQueue {
     private static final int MIN_GARBAGE_SEGMENTS = 4;
+    /** Within the byte limit, each copied byte frees at least this many, so a retained log is seldom rewritten. */
+    private static final int GARBAGE_FACTOR = 7;
+
+    private static final int MAX_BATCH_BYTES = 256 << 10;
 
     private final LogIndex index;
     private final int segmentBytes;
@@ -17,38 +22,44 @@ final class RelocationQueue {
         this.segmentBytes = segmentBytes;
     }
 
-    /** Returns null unless more than half of the log is garbage, which bounds both space and write amplification. */
-    @Nullable
-    Entry pollEntry() {
-        long liveBytes = index.segments.getLiveByteCount();
-        long garbageBytes = (long) (index.segments.getCount() - 1) * segmentBytes - liveBytes;
-        if (index.segments.getOldest().liveByteCount == 0
-                || garbageBytes <= Math.max(liveBytes, (long) MIN_GARBAGE_SEGMENTS * segmentBytes)) {
-            return null;
+    /** Returns nothing unless most of the log is garbage, which bounds both space and write amplification. */
+    List<Entry> pollEntries(long byteLimit) {
+        SegmentList segments = index.segments;
+        long liveBytes = segments.getLiveByteCount();
+        long garbageBytes = (long) (segments.getCount() - 1) * segmentBytes - liveBytes;
+        long factor = segments.getByteCount() > byteLimit ? 1 : GARBAGE_FACTOR;
+        if (segments.getOldest().liveByteCount == 0
+                || garbageBytes <= Math.max(factor * liveBytes, (long) MIN_GARBAGE_SEGMENTS * segmentBytes)) {
+            return List.of();
         }
         if (entries.isEmpty()) {
             index.groups.forEach(this::addEntries);
         }
-        Entry entry = entries.poll();
-        while (entry != null && !isInOldestSegment(index.groups.get(entry.group()), entry.index())) {
-            entry = entries.poll();
+        List<Entry> batch = new ArrayList<>();
+        for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !entries.isEmpty(); ) {
+            Entry entry = entries.remove();
+            if (isCurrent(entry)) {
+                batch.add(entry);
+                byteCount += entry.size();
+            }
         }
-        return entry;
+        return batch;
+    }
+
+    /** Returns whether the entry was neither discarded nor replaced since it was queued. */
+    boolean isCurrent(Entry entry) {
+        GroupLog group = index.groups.get(entry.group());
+        return group != null && group.hasEntry(entry.index()) && group.getLocation(entry.index()) == entry.location();
     }
 
     private void addEntries(int id, GroupLog group) {
         for (long entryIndex = group.getFirstIndex(); entryIndex < group.getNextIndex(); entryIndex++) {
-            if (isInOldestSegment(group, entryIndex)) {
-                entries.add(new Entry(id, entryIndex));
+            long location = group.getLocation(entryIndex);
+            if (Segment.getNumber(location) == index.segments.getOldest().number) {
+                entries.add(new Entry(id, entryIndex, location, group.getSize(entryIndex)));
             }
         }
     }
 
-    private boolean isInOldestSegment(@Nullable GroupLog group, long entryIndex) {
-        return group != null
-                && group.hasEntry(entryIndex)
-                && Segment.getNumber(group.getLocation(entryIndex)) == index.segments.getOldest().number;
-    }
-
-    record Entry(int group, long index) {}
+    record Entry(int group, long index, long location, int size) {}
 }

@@ -12,10 +12,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the log. Its name holds its number and a random salt, so one rename recycles a file. The writer thread
- * uses only the final fields.
+ * One file of the log. Its name holds its number and a random salt, so one rename recycles a file. Other threads
+ * use only the final fields.
  */
 final class Segment {
+    static final int MAX_TRANSFER_BYTES = 256 << 10;
+
     private static final Pattern FILE_NAME = Pattern.compile("([0-7][0-9a-f]{7})-([0-9a-f]{16})\\.log");
 
     final int number;
@@ -28,7 +30,12 @@ final class Segment {
     /** The bytes of the entries that a group still needs from this segment. */
     long liveByteCount;
 
-    private @Nullable FileChannel readChannel;
+    int liveEntryCount;
+
+    /** The unfinished background tasks that read the file, which therefore may not be freed. */
+    int readerCount;
+
+    boolean summaryRequested;
 
     private Segment(int number, long salt, Path path) {
         this.number = number;
@@ -62,38 +69,44 @@ final class Segment {
         return (int) (location >>> 32);
     }
 
-    LogRecord readRecord(long location, int size) {
+    Path getSummaryPath() {
+        return path.resolveSibling(path.getFileName() + SegmentSummary.SUFFIX);
+    }
+
+    LogRecord readRecord(FileChannel channel, long location, int size) throws IOException {
         int offset = (int) location;
-        ByteBuffer buffer = ByteBuffer.allocate(size);
-        try {
-            if (readChannel == null) {
-                readChannel = FileChannel.open(path);
-            }
-            int byteCountRead = 0;
-            while (buffer.hasRemaining() && byteCountRead >= 0) {
-                byteCountRead = readChannel.read(buffer, (long) offset + buffer.position());
-            }
-        } catch (IOException e) {
-            throw new StorageException("cannot read " + path, e);
-        }
-        LogRecord record = LogRecord.decode(buffer.flip(), 0, salt);
+        LogRecord record = LogRecord.decode(readBytes(channel, offset, ByteBuffer.allocate(size)), 0, salt);
         if (record == null) {
             throw createChecksumError(offset);
         }
         return record;
     }
 
-    StorageException createChecksumError(int offset) {
-        return StorageException.forCorruption("checksum mismatch at offset " + offset + " of " + path);
+    /** Returns the contents of a file, in {@code buffer} if they fit. */
+    static ByteBuffer readFile(Path file, ByteBuffer buffer) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            int size = Math.toIntExact(channel.size());
+            return readBytes(
+                    channel,
+                    0,
+                    size > buffer.capacity()
+                            ? ByteBuffer.allocate(size)
+                            : buffer.clear().limit(size));
+        }
     }
 
-    void closeReadChannel() {
-        try {
-            if (readChannel != null) {
-                readChannel.close();
-            }
-        } catch (IOException e) {
-            throw new StorageException("cannot close " + path, e);
+    /** Reads in pieces, because the JDK keeps a direct buffer as large as a thread's largest read. */
+    private static ByteBuffer readBytes(FileChannel channel, long offset, ByteBuffer buffer) throws IOException {
+        int size = buffer.limit();
+        int byteCountRead = 0;
+        while (buffer.position() < size && byteCountRead >= 0) {
+            buffer.limit(Math.min(size, buffer.position() + MAX_TRANSFER_BYTES));
+            byteCountRead = channel.read(buffer, offset + buffer.position());
         }
+        return buffer.flip();
+    }
+
+    StorageException createChecksumError(int offset) {
+        return StorageException.forCorruption("checksum mismatch at offset " + offset + " of " + path);
     }
 }

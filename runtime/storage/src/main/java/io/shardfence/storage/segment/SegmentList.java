@@ -7,9 +7,15 @@ import java.util.List;
 final class SegmentList {
     private final List<Segment> segments = new ArrayList<>();
     private long liveByteCount;
+    private long sealedByteCount;
 
     int getCount() {
         return segments.size();
+    }
+
+    /** Position 0 is the oldest segment. */
+    Segment get(int position) {
+        return segments.get(position);
     }
 
     Segment getOldest() {
@@ -24,25 +30,45 @@ final class SegmentList {
         return segments.get(Segment.getNumber(location) - getOldest().number);
     }
 
+    long getByteCount() {
+        return sealedByteCount + getNewest().byteCount;
+    }
+
     long getLiveByteCount() {
         return liveByteCount;
     }
 
+    /** Returns the first location after which there are at most so many bytes, and about so many live entries. */
+    long findWindowStart(long maxByteCount, long maxEntryCount) {
+        long byteCount = 0;
+        long entryCount = 0;
+        for (int position = segments.size() - 1; position >= 0; position--) {
+            Segment segment = segments.get(position);
+            byteCount += segment.byteCount;
+            entryCount += segment.liveEntryCount;
+            if (entryCount > maxEntryCount) {
+                return segment.getLocation(segment.byteCount);
+            } else if (byteCount > maxByteCount) {
+                return segment.getLocation((int) (byteCount - maxByteCount));
+            }
+        }
+        return 0;
+    }
+
     void add(Segment segment) {
+        sealedByteCount += segments.isEmpty() ? 0 : getNewest().byteCount;
         segments.add(segment);
     }
 
     Segment removeOldest() {
-        getOldest().closeReadChannel();
+        sealedByteCount -= getOldest().byteCount;
         return segments.remove(0);
     }
 
-    void addLiveBytes(long location, int byteCount) {
-        getSegment(location).liveByteCount += byteCount;
+    void addLiveEntries(long location, int entryCount, int byteCount) {
+        Segment segment = getSegment(location);
+        segment.liveEntryCount += entryCount;
+        segment.liveByteCount += byteCount;
         liveByteCount += byteCount;
-    }
-
-    void closeReadChannels() {
-        segments.forEach(Segment::closeReadChannel);
     }
 }

@@ -21,12 +21,13 @@ import java.util.List;
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int PREALLOCATION_BYTES = 256 << 10;
-    private static final int MAX_FREE_FILES = 8;
+    private static final int MAX_FREE_FILES = 3;
     private static final String FREE_SUFFIX = ".free";
 
     private final Path directory;
     private final Deque<Path> freeFiles = new ArrayDeque<>();
     private final ByteBuffer zeros = ByteBuffer.allocateDirect(PREALLOCATION_BYTES);
+    private final FullDiskRetry retry = new FullDiskRetry(this::deleteFreeFiles);
     private ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private Segment segment;
     private FileChannel channel;
@@ -47,6 +48,11 @@ final class SegmentWriter implements AutoCloseable {
     /** Every record below this location can be read from its file. */
     long getWrittenLocation() {
         return writtenLocation;
+    }
+
+    /** Ends any wait for disk space with a failure, so that the thread can be joined. */
+    void cancelWaiting() {
+        retry.cancel();
     }
 
     void commitBatches(List<Batch> batches) {
@@ -78,14 +84,27 @@ final class SegmentWriter implements AutoCloseable {
             writeBuffer();
             syncFile();
             channel.close();
-            if (!freeFiles.isEmpty()) {
-                Files.move(freeFiles.removeLast(), batch.segment.path, StandardCopyOption.ATOMIC_MOVE);
-            }
+            retry.run(() -> createFile(batch.segment.path));
             openSegment(batch.segment, 0);
         }
         encodeRecord(new LogRecord(LogRecord.Type.BEGIN_BATCH, 0, syncedOffset, segment.salt, ByteString.EMPTY));
         for (LogRecord record : batch.records) {
             encodeRecord(record);
+        }
+    }
+
+    private void createFile(Path path) throws IOException {
+        if (freeFiles.isEmpty()) {
+            Files.createFile(path);
+        } else {
+            Files.move(freeFiles.getLast(), path, StandardCopyOption.ATOMIC_MOVE);
+            freeFiles.removeLast();
+        }
+    }
+
+    private void deleteFreeFiles() throws IOException {
+        while (!freeFiles.isEmpty()) {
+            Files.delete(freeFiles.remove());
         }
     }
 
@@ -131,17 +150,20 @@ final class SegmentWriter implements AutoCloseable {
     /** Returns the offset after the bytes. */
     private long writeFully(ByteBuffer bytes, long offset) throws IOException {
         long endOffset = offset + bytes.remaining();
-        while (bytes.hasRemaining()) {
-            channel.write(bytes, endOffset - bytes.remaining());
-        }
+        retry.run(() -> {
+            while (bytes.hasRemaining()) {
+                channel.write(bytes, endOffset - bytes.remaining());
+            }
+        });
         return endOffset;
     }
 
     /** The directory is synced each time, so that a crash never leaves a gap in the numbers. */
     private void freeSegment(Segment obsolete) throws IOException {
+        Files.deleteIfExists(obsolete.getSummaryPath());
         if (freeFiles.size() < MAX_FREE_FILES) {
             Path freePath = directory.resolve(obsolete.path.getFileName() + FREE_SUFFIX);
-            freeFiles.add(Files.move(obsolete.path, freePath, StandardCopyOption.ATOMIC_MOVE));
+            retry.run(() -> freeFiles.add(Files.move(obsolete.path, freePath, StandardCopyOption.ATOMIC_MOVE)));
         } else {
             Files.delete(obsolete.path);
         }

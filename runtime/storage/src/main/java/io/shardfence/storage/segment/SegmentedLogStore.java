@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedLogStore implements ClosableLogStore {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
-    private static final int MIN_RELOCATION_BYTES_PER_SYNC = 16 << 10;
+    /** The live entries beyond which the oldest are excess. It bounds the index's memory and the time of a start. */
+    private static final int MAX_ENTRY_COUNT = 2 << 20;
+    /** Older segments get a summary. Most segments are freed before that. */
+    private static final int MAX_UNSUMMARIZED_SEGMENTS = 6;
 
     private final Path directory;
     private final int segmentBytes;
@@ -28,13 +34,16 @@ public final class SegmentedLogStore implements ClosableLogStore {
     private final SegmentList segments;
     private final RelocationQueue relocationQueue;
     private final SegmentWriter writer;
+    private final SegmentReader reader;
     private final GroupCommitter<Batch> committer;
 
     /** The batches that the writer may not have written yet, oldest first. */
     private final Deque<Batch> recentBatches = new ArrayDeque<>();
 
     private @Nullable Batch openBatch;
-    private long appendedBytesSinceSync;
+    private long byteLimit = Long.MAX_VALUE;
+    private boolean relocating;
+    private boolean summarizing;
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public SegmentedLogStore(Path directory, Executor logicExecutor) {
@@ -57,16 +66,18 @@ public final class SegmentedLogStore implements ClosableLogStore {
             throw new StorageException("cannot open the log in " + directory, e);
         }
         relocationQueue = new RelocationQueue(index, segmentBytes);
+        reader = new SegmentReader(logicExecutor);
         committer = new GroupCommitter<>(writer::commitBatches, logicExecutor);
         // A crash may have cut the newest segment's declarations short.
         declareGroups();
+        summarizeSegments();
     }
 
     @Override
     public List<RecoveredLog> recover() {
         List<RecoveredLog> logs = new ArrayList<>();
-        index.groups.forEach((id, group) ->
-                logs.add(new RecoveredLog(id, group.metadata, group.getFirstIndex(), group.copyTerms())));
+        index.groups.forEach((id, group) -> logs.add(
+                new RecoveredLog(id, group.metadata, group.getFirstIndex(), group.copyTerms(), group.copyTags())));
         return logs;
     }
 
@@ -80,7 +91,6 @@ public final class SegmentedLogStore implements ClosableLogStore {
                     "index " + entryIndex + " of group " + id + " is outside " + firstIndex + " to " + nextIndex);
         }
         writeRecord(new LogRecord(LogRecord.Type.APPEND, id, entryIndex, term, payload));
-        appendedBytesSinceSync += payload.size();
     }
 
     @Override
@@ -109,22 +119,63 @@ public final class SegmentedLogStore implements ClosableLogStore {
 
     @Override
     public ByteString read(int id, long entryIndex) {
-        return readEntry(id, entryIndex).payload();
+        return SegmentReader.readRecords(locateEntries(id, entryIndex, 0))
+                .get(0)
+                .payload();
+    }
+
+    @Override
+    public void readEntries(int id, long firstIndex, int maxBytes, Consumer<List<ByteString>> onPayloads) {
+        reader.readRecords(
+                locateEntries(id, firstIndex, maxBytes),
+                records -> onPayloads.accept(
+                        records.stream().map(LogRecord::payload).toList()));
+    }
+
+    @Override
+    public long getPayloadByteCount(int id, long firstIndex, long endIndex) {
+        return firstIndex == endIndex
+                ? 0
+                : LongStream.range(firstIndex, endIndex)
+                                .mapToInt(getGroupWithEntry(id, firstIndex)::getSize)
+                                .asLongStream()
+                                .sum()
+                        - (endIndex - firstIndex) * LogRecord.HEADER_BYTES;
+    }
+
+    @Override
+    public long getByteCount() {
+        return segments.getByteCount();
+    }
+
+    @Override
+    public void setByteLimit(long byteCount) {
+        byteLimit = byteCount;
+    }
+
+    @Override
+    public long findLastExcessIndex(int id, long byteCount) {
+        GroupLog group = index.groups.get(id);
+        long windowStart = segments.findWindowStart(byteCount, MAX_ENTRY_COUNT);
+        return group == null || windowStart == 0 ? 0 : group.findLastIndexBelow(windowStart);
     }
 
     @Override
     public void sync(Runnable onDurable) {
-        relocateEntries();
-        while (segments.getCount() > 1 && segments.getOldest().liveByteCount == 0) {
+        while (segments.getCount() > 1
+                && segments.getOldest().liveByteCount == 0
+                && segments.getOldest().readerCount == 0) {
             getOpenBatch().obsoleteSegments.add(segments.removeOldest());
         }
+        relocateEntries();
         submitBatch(onDurable);
     }
 
     @Override
     public void close() {
+        writer.cancelWaiting();
         committer.close();
-        segments.closeReadChannels();
+        reader.close();
         try {
             writer.close();
         } catch (IOException e) {
@@ -137,6 +188,7 @@ public final class SegmentedLogStore implements ClosableLogStore {
             submitBatch(null);
             segments.add(Segment.create(directory, Math.incrementExact(segments.getNewest().number)));
             declareGroups();
+            summarizeSegments();
         }
         index.applyRecord(record, getOpenBatch().addRecord(record));
     }
@@ -175,36 +227,77 @@ public final class SegmentedLogStore implements ClosableLogStore {
         }
     }
 
-    private LogRecord readEntry(int id, long entryIndex) {
+    private GroupLog getGroupWithEntry(int id, long entryIndex) {
         GroupLog group = index.groups.get(id);
         if (group == null || !group.hasEntry(entryIndex)) {
             throw new IllegalArgumentException("group " + id + " has no entry at index " + entryIndex);
         }
-        long location = group.getLocation(entryIndex);
-        if (location >= writer.getWrittenLocation()) {
-            for (Batch batch : recentBatches) {
-                LogRecord record = batch.findRecord(location);
-                if (record != null) {
-                    return record;
-                }
-            }
-        }
-        return segments.getSegment(location).readRecord(location, group.getSize(entryIndex));
+        return group;
     }
 
-    /** The budget grows with the write rate, so that relocation keeps up without a long pause. */
-    private void relocateEntries() {
-        long budgetBytes = MIN_RELOCATION_BYTES_PER_SYNC + appendedBytesSinceSync;
-        appendedBytesSinceSync = 0;
-        while (budgetBytes > 0) {
-            RelocationQueue.Entry entry = relocationQueue.pollEntry();
-            if (entry == null) {
-                return;
+    private List<SegmentReader.Source> locateEntries(int id, long firstIndex, int maxBytes) {
+        GroupLog group = getGroupWithEntry(id, firstIndex);
+        List<SegmentReader.Source> sources = new ArrayList<>();
+        long entryIndex = firstIndex;
+        long byteCount = 0;
+        do {
+            sources.add(locateRecord(group.getLocation(entryIndex), group.getSize(entryIndex)));
+            byteCount += group.getSize(entryIndex++);
+        } while (byteCount < maxBytes && group.hasEntry(entryIndex));
+        return sources;
+    }
+
+    private SegmentReader.Source locateRecord(long location, int size) {
+        LogRecord unwrittenRecord = null;
+        if (location >= writer.getWrittenLocation()) {
+            Iterator<Batch> batches = recentBatches.iterator();
+            while (unwrittenRecord == null && batches.hasNext()) {
+                unwrittenRecord = batches.next().findRecord(location);
             }
-            LogRecord record = readEntry(entry.group(), entry.index());
-            writeRecord(new LogRecord(
-                    LogRecord.Type.RELOCATE, record.group(), record.index(), record.term(), record.payload()));
-            budgetBytes -= record.getSize();
+        }
+        return new SegmentReader.Source(segments.getSegment(location), location, size, unwrittenRecord);
+    }
+
+    /** Copies one batch of entries for each sync, and syncs by itself until enough is free. */
+    private void relocateEntries() {
+        List<RelocationQueue.Entry> entries = relocating ? List.of() : relocationQueue.pollEntries(byteLimit);
+        if (entries.isEmpty()) {
+            return;
+        }
+        relocating = true;
+        List<SegmentReader.Source> sources = entries.stream()
+                .map(entry -> locateRecord(entry.location(), entry.size()))
+                .toList();
+        reader.readRecords(sources, records -> {
+            for (int position = 0; position < records.size(); position++) {
+                LogRecord record = records.get(position);
+                if (relocationQueue.isCurrent(entries.get(position))) {
+                    writeRecord(new LogRecord(
+                            LogRecord.Type.RELOCATE, record.group(), record.index(), record.term(), record.payload()));
+                }
+            }
+            sync(() -> {
+                relocating = false;
+                relocateEntries();
+            });
+        });
+    }
+
+    private void summarizeSegments() {
+        for (int position = 0; !summarizing && position < segments.getCount() - MAX_UNSUMMARIZED_SEGMENTS; position++) {
+            Segment segment = segments.get(position);
+            if (!segment.summaryRequested && segment.number < Segment.getNumber(writer.getWrittenLocation())) {
+                segment.summaryRequested = true;
+                summarizing = true;
+                reader.writeSummary(segment, () -> {
+                    summarizing = false;
+                    if (segment.liveByteCount == 0) {
+                        // The task may have kept a sync from freeing the segment.
+                        sync(() -> {});
+                    }
+                    summarizeSegments();
+                });
+            }
         }
     }
 }

@@ -9,9 +9,11 @@ import io.shardfence.storage.LogModel;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -109,7 +111,8 @@ class SegmentedLogStoreTest {
                 store.append(1, index, 1, PAYLOAD);
                 store.compact(1, index);
                 tasks.waitForCallback(store::sync);
-                assertThat(listSegments()).hasSizeLessThanOrEqualTo(7);
+                // Relocation goes on without further calls.
+                tasks.waitUntil(() -> listFiles(".log").size() <= 7);
             }
         }
         try (SegmentedLogStore store = openStore(SMALL_SEGMENT_BYTES)) {
@@ -120,6 +123,65 @@ class SegmentedLogStoreTest {
             assertThat(logs.get(1).firstIndex()).isEqualTo(400);
             assertThat(logs.get(1).terms()).containsExactly(1);
         }
+    }
+
+    @Test
+    void laggingGroupIsRewrittenOnlyAboveTheByteLimit() {
+        try (SegmentedLogStore store = openStore(SMALL_SEGMENT_BYTES)) {
+            for (int index = 1; index <= 400; index++) {
+                if (index % 4 == 0) {
+                    store.append(0, index / 4, 1, PAYLOAD);
+                }
+                store.append(1, index, 1, PAYLOAD);
+                store.compact(1, index);
+                tasks.waitForCallback(store::sync);
+            }
+            assertThat(listFiles(".log").get(0).getFileName().toString()).startsWith("00000001-");
+            long byteLimit = store.getByteCount() / 2;
+
+            store.setByteLimit(byteLimit);
+            store.sync(() -> {});
+            tasks.waitUntil(() -> store.getByteCount() <= byteLimit + 2 * SMALL_SEGMENT_BYTES);
+
+            assertThat(store.read(0, 1)).isEqualTo(PAYLOAD);
+        }
+    }
+
+    @Test
+    void startReadsSummariesInsteadOfOldSegmentsUnlessTheyAreTorn() throws IOException {
+        writeEntries(SMALL_SEGMENT_BYTES, 100);
+        LogModel model;
+        try (SegmentedLogStore store = openStore(SMALL_SEGMENT_BYTES)) {
+            model = LogModel.recoverContents(store);
+            tasks.waitUntil(() -> listFiles(SegmentSummary.SUFFIX).size() >= 5);
+        }
+        Path summary = listFiles(SegmentSummary.SUFFIX).get(1);
+        Files.write(summary, Arrays.copyOf(Files.readAllBytes(summary), 100));
+        try (SegmentedLogStore store = openStore(SMALL_SEGMENT_BYTES)) {
+            assertThat(LogModel.recoverContents(store)).isEqualTo(model);
+        }
+
+        flipBit(listSegments().get(0), 200);
+
+        try (SegmentedLogStore store = openStore(SMALL_SEGMENT_BYTES)) {
+            assertThat(store.recover().get(0).terms()).hasSize(100);
+            store.readEntries(1, 1, 1, payloads -> {});
+            assertThatThrownBy(() -> tasks.waitUntil(() -> false)).hasMessageContaining("checksum mismatch");
+        }
+    }
+
+    @Test
+    void writeIsRepeatedWhileTheDiskIsFull() throws IOException {
+        boolean[] full = {true};
+
+        new FullDiskRetry(() -> full[0] = false).run(() -> {
+            if (full[0]) {
+                throw new IOException("No space left on device");
+            }
+            Files.write(directory.resolve("file"), PAYLOAD.toByteArray());
+        });
+
+        assertThat(directory.resolve("file")).hasBinaryContent(PAYLOAD.toByteArray());
     }
 
     @Test
@@ -230,11 +292,17 @@ class SegmentedLogStoreTest {
         Files.write(path, bytes);
     }
 
-    private List<Path> listSegments() throws IOException {
+    private List<Path> listSegments() {
+        return listFiles(".log");
+    }
+
+    private List<Path> listFiles(String suffix) {
         try (Stream<Path> paths = Files.list(directory)) {
-            return paths.filter(path -> path.toString().endsWith(".log"))
+            return paths.filter(path -> path.toString().endsWith(suffix))
                     .sorted()
                     .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }
