@@ -6,6 +6,9 @@ public final class Limits {
     public static final int MAX_VALUE_BYTES = 1 << 20;
     public static final int MAX_MESSAGE_BYTES = 64 << 20;
     public static final int MAX_BATCH_OPERATIONS = 1_024;
+    /** The part of a table file that one message carries. */
+    public static final int MAX_PIECE_BYTES = 256 << 10;
+
     public static final int MAX_CHUNK_COUNT = 1 << 26;
     public static final int MAX_SHARD_COUNT = 1 << 14;
     public static final int MAX_COORDINATOR_COUNT = 9;

@@ -19,6 +19,10 @@ public final class TableChecksum {
         return this;
     }
 
+    public long getByteCount() {
+        return byteCount;
+    }
+
     public TableFile toTableFile(long id) {
         return TableFile.newBuilder()
                 .setId(id)

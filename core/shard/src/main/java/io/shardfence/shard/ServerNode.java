@@ -63,6 +63,7 @@ public final class ServerNode implements Endpoint {
                 new GarbageCollector(env.scheduler()));
         shards = new HostedShards(server);
         raftHost = new RaftHost(env, logStore, stateStore, shards, options);
+        server.replies().setLatencyListener(raftHost.getPacer()::recordLatency);
     }
 
     public void start() {

@@ -1,5 +1,7 @@
 package io.shardfence.transfer;
 
+import io.shardfence.protocol.Limits;
+
 /**
  * The bytes that may be in flight from one peer. Pieces share the link's queue with users' messages, whatever the
  * connection, so the window follows that queue's delay: a piece's round trip, less the shortest recent one.
@@ -7,8 +9,6 @@ package io.shardfence.transfer;
 final class PeerWindow {
     /** Every piece but a file's last is a multiple of this, which suits direct I/O. */
     static final int MIN_PIECE_BYTES = 4 << 10;
-
-    static final int MAX_PIECE_BYTES = 256 << 10;
 
     private static final int PIECES_PER_WINDOW = 4;
     private static final long MIN_WINDOW_BYTES = 2 * MIN_PIECE_BYTES;
@@ -47,7 +47,7 @@ final class PeerWindow {
     }
 
     static int alignPieceBytes(long byteCount) {
-        return (int) Math.min(MAX_PIECE_BYTES, Math.max(1, byteCount / MIN_PIECE_BYTES) * MIN_PIECE_BYTES);
+        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(1, byteCount / MIN_PIECE_BYTES) * MIN_PIECE_BYTES);
     }
 
     /** Returns whether another piece fits. Only a window that has been full grows, or it would admit a burst later. */

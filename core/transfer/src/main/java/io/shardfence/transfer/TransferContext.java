@@ -16,7 +16,7 @@ record TransferContext(Environment env, TableFiles files, Pacer pacer) {
         env.network()
                 .send(
                         peer,
-                        message.hasDelayBudgetMs() ? Lane.CONTROL : Lane.BULK,
+                        message.hasDelayBudgetMs() ? Lane.CONTROL : Lane.TABLE,
                         Envelope.newBuilder().setTransfer(message).build());
     }
 

@@ -1,10 +1,12 @@
 package io.shardfence.transport;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.Envelope;
@@ -14,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: its handshake, then its incoming messages. Any error closes this connection only. */
 final class Connection extends ChannelInboundHandlerAdapter {
-    private static final long HANDSHAKE_TIMEOUT_MS = 15_000;
+    static final long HANDSHAKE_TIMEOUT_MS = 15_000;
 
     private final PeerNetwork network;
     private final Channel channel;
-    private final FrameDecoder decoder = new FrameDecoder();
+    private final FrameDecoder decoder;
     private final Scheduler.Cancellable handshakeTimer;
     private final boolean inbound;
     private @Nullable Link link;
@@ -29,6 +31,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Connection(PeerNetwork network, Channel channel, @Nullable Link link) {
         this.network = network;
         this.channel = channel;
+        this.decoder = new FrameDecoder(network.carriesTables() ? PieceArrays::allocate : byte[]::new);
         this.link = link;
         this.inbound = link == null;
         this.handshakeTimer = network.getScheduler().schedule(HANDSHAKE_TIMEOUT_MS, this::close);
@@ -76,7 +79,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = (ByteBuf) input;
         try {
             while (!closed && buffer.isReadable()) {
-                byte[] frame = decoder.readFrame(buffer, established ? Limits.MAX_MESSAGE_BYTES : Hello.MAX_BYTES);
+                ByteString frame = decoder.readFrame(buffer, established ? Limits.MAX_MESSAGE_BYTES : Hello.MAX_BYTES);
                 if (frame != null) {
                     handleFrame(frame);
                 }
@@ -95,9 +98,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void handleFrame(byte[] frame) throws IOException {
+    private void handleFrame(ByteString frame) throws IOException {
         if (!established || link == null) {
-            completeHandshake(Hello.decode(frame));
+            completeHandshake(Hello.decode(frame.toByteArray()));
             return;
         }
         Envelope message = EnvelopeCodec.decodeMessage(frame);

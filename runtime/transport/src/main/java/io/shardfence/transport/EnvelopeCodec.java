@@ -1,8 +1,8 @@
 package io.shardfence.transport;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.shardfence.protocol.wire.Envelope;
 import java.io.IOException;
@@ -31,8 +31,8 @@ final class EnvelopeCodec {
     }
 
     /** The message's bytes fields alias {@code frame}. */
-    static Envelope decodeMessage(byte[] frame) throws IOException {
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
+    static Envelope decodeMessage(ByteString frame) throws IOException {
+        CodedInputStream input = frame.newCodedInput();
         input.enableAliasing(true);
         return Envelope.parseFrom(input);
     }

@@ -8,18 +8,25 @@ import io.shardfence.config.Credentials;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.Tracer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The production {@link Environment}: one Netty event loop thread runs all network I/O, timers and logic of a process.
+ * The production {@link Environment}: one Netty event loop thread runs the timers, the logic and the network I/O of a process,
+ * except for a node's table files.
  * The methods of this class may be called from any thread; those of the environment only from the event loop.
  *
  * <p>An exception from the logic is an invariant failure. It goes to {@code onFailure}, and no logic runs afterwards.
@@ -27,22 +34,34 @@ import java.util.function.Supplier;
 public final class EventLoopRuntime implements Executor, AutoCloseable {
     private static final long CLOSE_TIMEOUT_MS = 2_000;
 
-    private final EventLoopGroup group;
+    private final List<EventLoopGroup> groups = new ArrayList<>();
     private final EventLoop eventLoop;
     private final EventLoopScheduler scheduler;
     private final PeerNetwork network;
+    /** Null in a client. */
+    private final @Nullable LaneRouter laneRouter;
+
     private final Environment environment;
 
     private EventLoopRuntime(ClusterFile file, int nodeId, Consumer<Throwable> onFailure) {
         Credentials credentials = file.getCredentials();
         TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
-        group = Sockets.createEventLoopGroup();
-        eventLoop = group.next();
-        scheduler = new EventLoopScheduler(eventLoop, onFailure);
-        network = new PeerNetwork(eventLoop, scheduler, file.clusterId(), nodeId, tls);
-        network.setNodes(file.toSpec().getTopology().getNodesList());
+        Function<Boolean, PeerNetwork> networkFactory = carriesTables -> {
+            EventLoopGroup group =
+                    Sockets.createEventLoopGroup(carriesTables ? "shardfence-table-loop" : "shardfence-loop");
+            groups.add(group);
+            EventLoop loop = group.next();
+            return new PeerNetwork(
+                    loop, new EventLoopScheduler(loop, onFailure), file.clusterId(), nodeId, tls, carriesTables);
+        };
+        network = networkFactory.apply(false);
+        eventLoop = network.getEventLoop();
+        scheduler = network.getScheduler();
+        laneRouter = nodeId == 0 ? null : new LaneRouter(network, networkFactory.apply(true));
+        Network allLanes = laneRouter == null ? network : laneRouter;
+        allLanes.setNodes(file.toSpec().getTopology().getNodesList());
         environment = new Environment(
-                nodeId, scheduler, network, new SplittableRandom(new SecureRandom().nextLong()), Tracer.NONE);
+                nodeId, scheduler, allLanes, new SplittableRandom(new SecureRandom().nextLong()), Tracer.NONE);
     }
 
     /** Creates the runtime of a process that is not a node. It knows the addresses in {@code file}. */
@@ -79,7 +98,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
      */
     @Override
     public void execute(Runnable task) {
-        eventLoop.execute(() -> scheduler.runLogic(task));
+        network.execute(task);
     }
 
     /** Runs {@code task} on the event loop and waits. An exception goes to the caller instead of {@code onFailure}. */
@@ -101,16 +120,19 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Accepts nodes and clients. It blocks as {@link #bind} does. */
     public Channel listenForPeers(String host, int port) {
-        return bind(host, port, network::acceptConnection);
+        return bind(host, port, Objects.requireNonNull(laneRouter)::acceptConnection);
     }
 
     /** Stops the logic, closes every connection and ends the thread. */
     @Override
     public void close() {
         scheduler.stop();
-        var termination = group.shutdownGracefully(0, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        if (!eventLoop.inEventLoop()) {
-            termination.awaitUninterruptibly();
+        // The table loop ends first, because it passes tasks to the main loop.
+        for (int index = groups.size() - 1; index >= 0; index--) {
+            var termination = groups.get(index).shutdownGracefully(0, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            if (!eventLoop.inEventLoop()) {
+                termination.awaitUninterruptibly();
+            }
         }
     }
 }

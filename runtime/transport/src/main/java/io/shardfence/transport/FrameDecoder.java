@@ -1,8 +1,11 @@
 package io.shardfence.transport;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +18,20 @@ final class FrameDecoder {
     /** A length prefix alone allocates at most this much. */
     private static final int MAX_INITIAL_CAPACITY = 4 << 20;
 
+    private final IntFunction<byte[]> allocator;
     private int frameLength;
     private int prefixByteCount;
     private byte @Nullable [] frame;
     private int frameByteCount;
 
+    /** {@code allocator} returns an array of at least the given size. */
+    FrameDecoder(IntFunction<byte[]> allocator) {
+        this.allocator = allocator;
+    }
+
     /** Consumes {@code input} up to the end of the next frame. Returns null if that frame is still incomplete. */
-    byte @Nullable [] readFrame(ByteBuf input, int maxFrameBytes) throws ProtocolException {
+    @Nullable
+    ByteString readFrame(ByteBuf input, int maxFrameBytes) throws ProtocolException {
         for (; prefixByteCount < PREFIX_BYTES; prefixByteCount++) {
             if (!input.isReadable()) {
                 return null;
@@ -33,7 +43,7 @@ final class FrameDecoder {
                     + " bytes, but the limit is " + maxFrameBytes);
         }
         int byteCount = Math.min(input.readableBytes(), frameLength - frameByteCount);
-        byte[] bytes = frame == null ? new byte[Math.min(frameLength, MAX_INITIAL_CAPACITY)] : frame;
+        byte[] bytes = frame == null ? allocator.apply(Math.min(frameLength, MAX_INITIAL_CAPACITY)) : frame;
         if (frameByteCount + byteCount > bytes.length) {
             bytes = Arrays.copyOf(bytes, frameLength);
         }
@@ -43,10 +53,11 @@ final class FrameDecoder {
             frame = bytes;
             return null;
         }
+        ByteString result = UnsafeByteOperations.unsafeWrap(bytes, 0, frameLength);
         frame = null;
         frameLength = 0;
         prefixByteCount = 0;
         frameByteCount = 0;
-        return bytes;
+        return result;
     }
 }

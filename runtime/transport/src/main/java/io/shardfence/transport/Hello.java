@@ -14,7 +14,7 @@ record Hello(String clusterId, Lane lane, int sourceId, int targetId) {
 
     private static final int MAGIC = 0x53464e43; // "SFNC"
     private static final int FIXED_BYTES = 20;
-    private static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.DATA, Lane.BULK);
+    private static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.DATA, Lane.BULK, Lane.TABLE);
 
     byte[] encode() {
         byte[] clusterIdBytes = clusterId.getBytes(US_ASCII);

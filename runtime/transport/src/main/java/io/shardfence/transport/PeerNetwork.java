@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
@@ -38,6 +39,9 @@ final class PeerNetwork implements Network {
     private final String clusterId;
     private final int nodeId;
     private final @Nullable TlsContexts tls;
+    /** Whether this instance has {@link Lane#TABLE} alone, or all other lanes. */
+    private final boolean carriesTables;
+
     private final WarningLog warnings;
     private final AddressBook addressBook;
     private final EnvelopeCodec codec = new EnvelopeCodec();
@@ -52,14 +56,16 @@ final class PeerNetwork implements Network {
             EventLoopScheduler scheduler,
             String clusterId,
             int nodeId,
-            @Nullable TlsContexts tls) {
+            @Nullable TlsContexts tls,
+            boolean carriesTables) {
         this.eventLoop = eventLoop;
         this.scheduler = scheduler;
         this.clusterId = clusterId;
         this.nodeId = nodeId;
         this.tls = tls;
+        this.carriesTables = carriesTables;
         this.warnings = new WarningLog(scheduler);
-        this.addressBook = new AddressBook(task -> eventLoop.execute(() -> scheduler.runLogic(task)), warnings);
+        this.addressBook = new AddressBook(this::execute, warnings);
     }
 
     @Override
@@ -80,6 +86,9 @@ final class PeerNetwork implements Network {
             warnings.logWarning("dropped a message to peer " + peer + ": its " + lane + " queue is full");
         } else {
             link.enqueue(message, codec.encodeFrame(message));
+            if (carriesTables) {
+                PieceArrays.recycle(message.getTransfer().getPiece().getData());
+            }
         }
     }
 
@@ -94,6 +103,19 @@ final class PeerNetwork implements Network {
 
     void addEndpoint(Endpoint endpoint) {
         endpoints.add(endpoint);
+    }
+
+    /** Runs {@code task} on this network's event loop. Any thread may call it. */
+    void execute(Runnable task) {
+        eventLoop.execute(() -> scheduler.runLogic(task));
+    }
+
+    boolean carriesTables() {
+        return carriesTables;
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
     }
 
     EventLoopScheduler getScheduler() {
@@ -112,13 +134,12 @@ final class PeerNetwork implements Network {
         return Sockets.connect(eventLoop, address, Sockets::configurePeerChannel);
     }
 
-    void acceptConnection(Channel channel) {
-        Sockets.configurePeerChannel(channel);
-        attachConnection(channel, null);
-    }
-
     /** {@code link} is null if the other side opened the channel. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches Connection.
     Connection attachConnection(Channel channel, @Nullable Link link) {
+        if (carriesTables && link != null) {
+            channel.write(channel.alloc().buffer(1).writeByte(LaneDetector.TABLE_LANE_MARKER), channel.voidPromise());
+        }
         Connection connection = new Connection(this, channel, link);
         if (tls != null) {
             channel.pipeline().addLast(tls.createPeerHandler(channel, link == null));
@@ -142,6 +163,9 @@ final class PeerNetwork implements Network {
         if (hello.targetId() != nodeId || hello.sourceId() == nodeId) {
             throw new ProtocolException("node " + hello.sourceId() + " addressed node " + hello.targetId()
                     + ", but this is node " + nodeId);
+        }
+        if (carriesTables != (hello.lane() == Lane.TABLE) || (carriesTables && hello.sourceId() == 0)) {
+            throw new ProtocolException("node " + hello.sourceId() + " may not use lane " + hello.lane() + " here");
         }
         if (tls != null && hello.sourceId() > 0 && !TlsContexts.hasNodeCertificate(channel)) {
             throw new ProtocolException("it claims node id " + hello.sourceId() + " without the node certificate");

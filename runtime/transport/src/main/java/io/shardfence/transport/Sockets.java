@@ -48,10 +48,10 @@ final class Sockets {
 
     private Sockets() {}
 
-    static EventLoopGroup createEventLoopGroup() {
+    static EventLoopGroup createEventLoopGroup(String threadName) {
         return new MultiThreadIoEventLoopGroup(
                 1,
-                new DefaultThreadFactory("shardfence-loop", true),
+                new DefaultThreadFactory(threadName, true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 

@@ -57,7 +57,7 @@ class DeliveryTest extends PeerFixture {
         TestPeer second = startSender(file, 2, first);
         first.setAddress(2, TestPeer.HOST, second.getPort());
         for (int round = 0; round < 30; round++) {
-            Lane lane = List.of(Lane.values()).get(round % 3);
+            Lane lane = List.of(Lane.values()).get(round % Lane.values().length);
             first.send(2, lane, REQUEST);
             second.send(1, lane, REQUEST);
             assertThat(takeEvent(first.deliveries).peer()).isEqualTo(2);

@@ -2,6 +2,7 @@ package io.shardfence.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
@@ -22,15 +23,15 @@ class FrameDecoderTest {
             expectedFrames.add(frame);
             stream.writeInt(frame.length).writeBytes(frame);
         }
-        FrameDecoder decoder = new FrameDecoder();
+        FrameDecoder decoder = new FrameDecoder(byteCount -> new byte[byteCount + random.nextInt(2)]);
         List<byte[]> frames = new ArrayList<>();
         while (stream.isReadable()) {
             ByteBuf fragment =
                     stream.readSlice(Math.min(stream.readableBytes(), 1 + random.nextInt(1 + random.nextInt(400))));
             while (fragment.isReadable()) {
-                byte[] frame = decoder.readFrame(fragment, 300);
+                ByteString frame = decoder.readFrame(fragment, 300);
                 if (frame != null) {
-                    frames.add(frame);
+                    frames.add(frame.toByteArray());
                 }
             }
         }

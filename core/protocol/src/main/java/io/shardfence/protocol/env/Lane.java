@@ -6,6 +6,8 @@ public enum Lane {
     CONTROL,
     /** Reads, writes and shard log replication. */
     DATA,
-    /** Copies and snapshots. */
-    BULK
+    /** Batches of copied rows, and snapshots for clients. */
+    BULK,
+    /** Transfers of table files between nodes. The network owns a piece once it is sent, and may reuse its memory. */
+    TABLE
 }

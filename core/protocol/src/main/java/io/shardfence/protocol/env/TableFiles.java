@@ -98,7 +98,10 @@ public abstract class TableFiles {
         return true;
     }
 
-    /** Appends to an arriving file. The result is false if the disk was full, which deletes the file, or if it was deleted. */
+    /**
+     * Appends to an arriving file, and takes ownership of {@code piece}. The result is false if the disk was full, which
+     * deletes the file, or if the file was deleted.
+     */
     public final void append(long id, ByteString piece, Consumer<Boolean> onResult) {
         Entry entry = getEntry(id);
         appendBytes(id, piece, written -> {

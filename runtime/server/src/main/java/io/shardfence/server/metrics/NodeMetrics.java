@@ -22,6 +22,7 @@ public final class NodeMetrics {
                 "Replicas that wait for peers to recover.",
                 host.getWaitingReplicas().size());
         metrics.addCounter("elections", "Elections that this node won.", (double) host.getElectionCount());
+        TransferMetrics.addMetrics(metrics, host.getTransfers(), host.getPacer());
         ServerNode server = context.serverNode();
         if (server != null) {
             addServerMetrics(

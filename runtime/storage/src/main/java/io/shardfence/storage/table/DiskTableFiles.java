@@ -1,24 +1,23 @@
 package io.shardfence.storage.table;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.config.DurableFiles;
+import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,9 +38,6 @@ import org.slf4j.LoggerFactory;
  * link to it. The transfers' windows bound the queues of the I/O threads.
  */
 public final class DiskTableFiles extends TableFiles implements AutoCloseable {
-    /** An arriving file is synced whenever it has grown by this much, so the log's fsync never waits behind more. */
-    private static final long SYNC_INTERVAL_BYTES = 1 << 20;
-
     /** Above the state store's margin, so that transfers stop before users' writes are refused. */
     private static final long MARGIN_BYTES = 3L << 29;
 
@@ -49,12 +45,12 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     private static final int WRITER_THREAD_COUNT = 3;
     private static final int READER_THREAD_COUNT = 2;
     private static final long CLOSE_TIMEOUT_S = 60;
-    private static final ThreadLocal<ByteBuffer> CHECKSUM_BUFFER =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(128 << 10));
 
     private final Path directory;
     private final Executor logicExecutor;
     private final long marginBytes;
+    private final DirectIo directIo;
+    private final RecentPieces recentPieces = new RecentPieces();
     private final SecureRandom idGenerator = new SecureRandom();
     private final ExecutorService writers = createThreadPool(WRITER_THREAD_COUNT, "shardfence-table-write");
     private final ExecutorService readers = createThreadPool(READER_THREAD_COUNT, "shardfence-table-read");
@@ -62,6 +58,9 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     private final Map<Long, CompletableFuture<Void>> lastOperations = new ConcurrentHashMap<>();
 
     private final Map<Long, Path> labelPaths = new ConcurrentHashMap<>();
+    /** Of the bytes appended to each file that has not been verified yet. */
+    private final Map<Long, TableChecksum> arrivingChecksums = new ConcurrentHashMap<>();
+
     private volatile boolean closed;
 
     /** Recovers the labelled files and deletes the others. Callbacks and failures go to {@code logicExecutor}. */
@@ -70,6 +69,7 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         this.logicExecutor = logicExecutor;
         try {
             DurableFiles.createDirectories(directory);
+            directIo = new DirectIo((int) Files.getFileStore(directory).getBlockSize());
             recoverFiles();
         } catch (IOException e) {
             throw new StorageException("cannot open the table files in " + directory, e);
@@ -85,19 +85,12 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
 
     /** Any thread may call it. */
     public Path getPath(long id) {
-        return directory.resolve("%016x.sst".formatted(id));
+        return directory.resolve(HexFormat.of().toHexDigits(id) + ".sst");
     }
 
     /** Reads the whole file, for {@link #register}. It blocks, so call it from another thread than the logic thread. */
     public TableFile describeFile(long id) throws IOException {
-        TableChecksum checksum = new TableChecksum();
-        ByteBuffer buffer = CHECKSUM_BUFFER.get();
-        try (FileChannel channel = FileChannel.open(getPath(id), READ)) {
-            while (channel.read(buffer.clear()) >= 0) {
-                checksum.update(buffer.flip());
-            }
-        }
-        return checksum.toTableFile(id);
+        return directIo.computeChecksum(getPath(id)).toTableFile(id);
     }
 
     /** Waits for the operations that are running. As in a crash, those that are queued are lost. */
@@ -122,15 +115,10 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     @Override
     protected void appendBytes(long id, ByteString piece, Consumer<Boolean> onResult) {
         submitWrite(id, onResult, () -> {
-            try (FileChannel channel = FileChannel.open(getPath(id), CREATE, APPEND)) {
-                long offset = channel.size();
-                for (ByteBuffer buffer = piece.asReadOnlyByteBuffer(); buffer.hasRemaining(); ) {
-                    channel.write(buffer);
-                }
-                if ((offset + piece.size()) / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES) {
-                    channel.force(false);
-                }
-            }
+            TableChecksum checksum = arrivingChecksums.computeIfAbsent(id, unused -> new TableChecksum());
+            long offset = checksum.getByteCount();
+            directIo.append(getPath(id), piece, checksum);
+            recentPieces.add(id, offset, piece);
         });
     }
 
@@ -145,7 +133,7 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     @Override
     protected void computeChecksum(long id, Consumer<@Nullable TableFile> onResult) {
         submitInOrder(id, () -> {
-            TableFile actual = Files.exists(getPath(id)) ? describeFile(id) : null;
+            TableFile actual = describeStoredFile(id);
             return () -> onResult.accept(actual);
         });
     }
@@ -170,6 +158,8 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     @Override
     protected void deleteFile(long id) {
         submitInOrder(id, () -> {
+            arrivingChecksums.remove(id);
+            recentPieces.removeFile(id);
             Path labelPath = labelPaths.remove(id);
             if (labelPath != null) {
                 Files.deleteIfExists(labelPath);
@@ -179,18 +169,24 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         });
     }
 
+    /** The first verification of a received file reads nothing. A later one finds damage that happened on the disk. */
+    private @Nullable TableFile describeStoredFile(long id) throws IOException {
+        TableChecksum checksum = arrivingChecksums.remove(id);
+        if (checksum != null) {
+            return checksum.toTableFile(id);
+        }
+        return Files.exists(getPath(id)) ? describeFile(id) : null;
+    }
+
     private @Nullable ByteString readPiece(long id, long offset, int byteCount) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(byteCount);
-        try (FileChannel channel = FileChannel.open(getPath(id), READ)) {
-            while (buffer.hasRemaining()) {
-                if (channel.read(buffer, offset + buffer.position()) < 0) {
-                    return null;
-                }
-            }
+        byte[] array = PieceArrays.allocate(byteCount);
+        try {
+            boolean complete = recentPieces.read(id, offset, array, byteCount)
+                    || directIo.read(getPath(id), offset, array, byteCount);
+            return complete ? UnsafeByteOperations.unsafeWrap(array, 0, byteCount) : null;
         } catch (NoSuchFileException e) {
             return null;
         }
-        return UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 
     /** A failed write does not stop the node: the disk may be full, and the file is not yet relied on. */
