@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,20 @@ class PrefixedReader implements StoreReader {
 
     @Override
     public void scan(byte[] start, byte[] end, Visitor visitor) {
-        reader.scan(
-                addPrefix(start),
-                addPrefix(end),
-                (key, value) -> visitor.visit(Arrays.copyOfRange(key, prefix.length, key.length), value));
+        reader.scan(addPrefix(start), addPrefix(end), (key, value) -> visitor.visit(removePrefix(key), value));
     }
 
     final byte[] addPrefix(byte[] key) {
         byte[] prefixed = Arrays.copyOf(prefix, prefix.length + key.length);
         System.arraycopy(key, 0, prefixed, prefix.length, key.length);
         return prefixed;
+    }
+
+    final KeyRange addPrefix(KeyRange range) {
+        return new KeyRange(addPrefix(range.start()), addPrefix(range.end()));
+    }
+
+    final byte[] removePrefix(byte[] key) {
+        return Arrays.copyOfRange(key, prefix.length, key.length);
     }
 }

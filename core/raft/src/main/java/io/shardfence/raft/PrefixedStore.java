@@ -1,8 +1,15 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableExport;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A private namespace within a store. */
 final class PrefixedStore extends PrefixedReader implements KeyValueStore {
@@ -14,7 +21,7 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
         this.store = store;
     }
 
-    /** Forbids further writes, which would leak into a later user of the prefix. */
+    /** Forbids further writes, which would leak into a later user of the prefix. Pending reads never complete. */
     void close() {
         closed = true;
     }
@@ -22,16 +29,6 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
     @Override
     public void put(byte[] key, byte[] value) {
         getOpenStore().put(addPrefix(key), value);
-    }
-
-    @Override
-    public void exchange(byte[] key, byte[] value, ExchangeListener listener) {
-        getOpenStore().exchange(addPrefix(key), value, listener);
-    }
-
-    @Override
-    public void finishExchanges() {
-        store.finishExchanges();
     }
 
     @Override
@@ -45,8 +42,24 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
     }
 
     @Override
-    public StoreSnapshot openSnapshot() {
-        return new Snapshot(getOpenStore().openSnapshot(), prefix);
+    public void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
+        List<byte[]> prefixedKeys = new ArrayList<>(keys.size());
+        keys.forEach(key -> prefixedKeys.add(addPrefix(key)));
+        store.read(prefixedKeys, values -> {
+            if (!closed) {
+                onValues.accept(values);
+            }
+        });
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot(KeyRange range) {
+        return new Snapshot(getOpenStore().openSnapshot(addPrefix(range)), prefix);
+    }
+
+    @Override
+    public void ingestTable(long tableId) {
+        getOpenStore().ingestTable(tableId);
     }
 
     private KeyValueStore getOpenStore() {
@@ -65,8 +78,45 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
         }
 
         @Override
+        public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+            snapshot.readPage(
+                    addPrefixes(ranges),
+                    maxRowCount,
+                    maxBytes,
+                    page -> onPage.accept(new StorePage(
+                            page.keys().stream().map(this::removePrefix).toList(),
+                            page.values(),
+                            convertNextKey(page.nextKey()))));
+        }
+
+        /** {@code newPrefix} is absolute, so that the file can be ingested into any namespace. */
+        @Override
+        public void exportTable(
+                List<KeyRange> ranges,
+                int strippedByteCount,
+                byte[] newPrefix,
+                long maxBytes,
+                Consumer<TableExport> onExport) {
+            snapshot.exportTable(
+                    addPrefixes(ranges),
+                    prefix.length + strippedByteCount,
+                    newPrefix,
+                    maxBytes,
+                    export -> onExport.accept(new TableExport(
+                            export.table(), export.rowByteCount(), convertNextKey(export.nextKey()), export.failed())));
+        }
+
+        @Override
         public void close() {
             snapshot.close();
+        }
+
+        private List<KeyRange> addPrefixes(List<KeyRange> ranges) {
+            return ranges.stream().map(this::addPrefix).toList();
+        }
+
+        private byte @Nullable [] convertNextKey(byte @Nullable [] nextKey) {
+            return nextKey == null ? null : removePrefix(nextKey);
         }
     }
 }

@@ -9,6 +9,7 @@ import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.storage.rocks.RocksLogStore;
 import io.shardfence.storage.rocks.RocksStateStore;
+import io.shardfence.storage.rocks.SmallStores;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
@@ -40,7 +41,7 @@ interface StoreBinding<S> extends AutoCloseable {
     static StoreBinding<StateStore> createStateBinding(String name, Path directory) {
         return name.equals("fake")
                 ? new Fake<>(FakeStateStore::new)
-                : new Real<>(directory, RocksStateStore::new, store -> ((RocksStateStore) store).close());
+                : new Real<>(directory, SmallStores::open, store -> ((RocksStateStore) store).close());
     }
 
     final class Fake<S> implements StoreBinding<S> {

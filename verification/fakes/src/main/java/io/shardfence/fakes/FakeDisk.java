@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What outlives a process. To restart a node, crash its process and open a new {@link FakeLogStore} and {@link
- * FakeStateStore} on the same disk: a random prefix of the unsynced log writes survives, and a running checkpoint may.
+ * FakeStateStore} on the same disk: a random prefix of the unsynced log writes survives, and so does one of the batches.
  */
 public final class FakeDisk {
     private static final int MAX_RETAINED_ENTRY_COUNT = 8;
-    private static final int SYNCS_PER_CHECKPOINT = 8;
+    private static final int SYNCS_PER_FLUSH = 8;
+    private static final int SLOW_READ_ODDS = 50;
+    private static final int SLOW_READ_FACTOR = 30;
 
     private final FakeScheduler scheduler;
     private final RandomGenerator random;
@@ -21,13 +23,13 @@ public final class FakeDisk {
     private final List<Runnable> stalledRequests = new ArrayList<>();
     private final List<Object> activeStalls = new ArrayList<>();
     private final TableImage tableImage = new TableImage();
+    private final StateHistory stateHistory = new StateHistory();
     private LogImage durableLog = new LogImage();
-    private StateImage durableState = StateImage.EMPTY;
-    private @Nullable StateImage unsyncedState;
     private @Nullable FakeProcess owner;
     private long minSyncDelayUs = 200;
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
+    private boolean writeStalled;
     private boolean full;
     private boolean corrupt;
 
@@ -40,9 +42,8 @@ public final class FakeDisk {
     public FakeDisk copy() {
         FakeDisk copy = new FakeDisk(scheduler);
         copy.durableLog = durableLog.copy();
-        copy.durableState = durableState;
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
-        copy.unsyncedState = unsyncedState;
+        copy.stateHistory.copyFrom(stateHistory);
         copy.tableImage.copyFrom(tableImage);
         copy.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
         return copy;
@@ -53,7 +54,7 @@ public final class FakeDisk {
         maxSyncDelayUs = maxUs;
     }
 
-    /** Holds syncs and checkpoints for {@code durationMs}, or until the returned task runs. Stalls may overlap. */
+    /** Holds syncs, flushes and uncached reads for {@code durationMs}, or until the returned task runs. Stalls may overlap. */
     public Runnable stall(long durationMs) {
         Object stall = new Object();
         activeStalls.add(stall);
@@ -72,7 +73,12 @@ public final class FakeDisk {
         this.congested = congested;
     }
 
-    /** While the disk is full, a sync or checkpoint fails and crashes the process. */
+    /** Makes the state store report that its queue of committed batches is at its limit. */
+    public void setWriteStalled(boolean writeStalled) {
+        this.writeStalled = writeStalled;
+    }
+
+    /** While the disk is full, a sync or flush fails and crashes the process. */
     public void setFull(boolean full) {
         this.full = full;
     }
@@ -102,10 +108,7 @@ public final class FakeDisk {
         owner = process;
         persistLogWrites(random.nextBoolean() ? 0 : random.nextInt(unsyncedLogWrites.size() + 1));
         unsyncedLogWrites.clear();
-        if (unsyncedState != null && random.nextBoolean()) {
-            durableState = unsyncedState;
-        }
-        unsyncedState = null;
+        stateHistory.recover(random);
     }
 
     void checkReadable(FakeProcess process) {
@@ -136,8 +139,26 @@ public final class FakeDisk {
         return durableLog.copy();
     }
 
-    StateImage getDurableState() {
-        return durableState;
+    StateHistory getStateHistory() {
+        return stateHistory;
+    }
+
+    boolean isWriteStalled() {
+        return writeStalled;
+    }
+
+    boolean drawCacheHit() {
+        return random.nextBoolean();
+    }
+
+    /** Some reads are slow enough for a write to commit meanwhile. */
+    void scheduleRead(FakeProcess process, Runnable completion) {
+        if (activeStalls.isEmpty()) {
+            int factor = random.nextInt(SLOW_READ_ODDS) == 0 ? SLOW_READ_FACTOR : 1;
+            process.scheduleUs(factor * random.nextLong(maxSyncDelayUs + 1), completion);
+        } else {
+            stalledRequests.add(() -> scheduleRead(process, completion));
+        }
     }
 
     /** Returns how many compacted entries a crash would bring back. */
@@ -160,16 +181,8 @@ public final class FakeDisk {
         });
     }
 
-    void saveState(FakeProcess process, StateImage state, Runnable onDurable) {
-        if (process.isCrashed()) {
-            return;
-        }
-        unsyncedState = state;
-        scheduleCompletion(process, SYNCS_PER_CHECKPOINT, () -> {
-            durableState = state;
-            unsyncedState = null;
-            onDurable.run();
-        });
+    void scheduleFlush(FakeProcess process, Runnable completion) {
+        scheduleCompletion(process, SYNCS_PER_FLUSH, completion);
     }
 
     private void scheduleCompletion(FakeProcess process, int syncCount, Runnable completion) {

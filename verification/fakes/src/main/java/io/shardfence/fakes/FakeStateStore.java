@@ -1,41 +1,43 @@
 package io.shardfence.fakes;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
 public final class FakeStateStore implements StateStore {
-    private static final long EXCHANGE_DELAY_MS = 20;
-
-    private final ArrayDeque<Runnable> unfinishedExchanges = new ArrayDeque<>();
     private final FakeDisk disk;
     private final FakeProcess process;
     private final FakeTableFiles tableFiles;
+    private final StateHistory history;
+    private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+
     private StateImage image;
-    private long dirtyByteCount;
+    private long uncommittedByteCount;
+    private long backgroundBytesPerSecond;
     private int openSnapshotCount;
     private int runningScanCount;
-    private boolean checkpointRunning;
 
     /** Recovers from {@code disk}, whose previous process must have crashed. */
     public FakeStateStore(FakeDisk disk, FakeProcess process) {
         this.disk = disk;
         this.process = process;
         disk.mount(process);
-        image = disk.getDurableState();
         tableFiles = new FakeTableFiles(process, disk);
+        history = disk.getStateHistory();
+        image = history.getDurableImage();
     }
 
     /** Returns an empty store on a disk of its own, for a test that never crashes it. */
     public static FakeStateStore createEmpty(FakeScheduler scheduler) {
         return new FakeStateStore(new FakeDisk(scheduler), scheduler.createProcess());
-    }
-
-    @Override
-    public FakeTableFiles getTableFiles() {
-        return tableFiles;
     }
 
     @Override
@@ -55,67 +57,92 @@ public final class FakeStateStore implements StateStore {
         }
     }
 
+    /** A read that misses the cache sees each key as of the call or as of the callback. */
+    @Override
+    public void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
+        disk.checkReadable(process);
+        StateImage imageAtCall = image;
+        Runnable completion = () -> {
+            List<byte @Nullable []> values = new ArrayList<>();
+            keys.forEach(key -> values.add((process.getRandom().nextBoolean() ? imageAtCall : image).get(key)));
+            onValues.accept(values);
+        };
+        if (disk.drawCacheHit()) {
+            completion.run();
+        } else {
+            scheduleRead(
+                    keys.stream().map(key -> KeyRange.createClosed(key, key)).toList(), completion);
+        }
+    }
+
     @Override
     public void put(byte[] key, byte[] value) {
         recordWrite(key.length + value.length);
-        image = new StateImage(image.entries().plus(key, value));
-    }
-
-    @Override
-    public void exchange(byte[] key, byte[] value, ExchangeListener listener) {
-        byte[] previousValue = get(key);
-        put(key, value);
-        if (unfinishedExchanges.isEmpty()) {
-            process.schedule(EXCHANGE_DELAY_MS, this::finishExchanges);
-        }
-        unfinishedExchanges.push(listener.createTask(previousValue));
-    }
-
-    /** Runs the newest listener first, because the interface promises no order. */
-    @Override
-    public void finishExchanges() {
-        while (!unfinishedExchanges.isEmpty()) {
-            unfinishedExchanges.pop().run();
-        }
+        image = image.put(key, value);
     }
 
     @Override
     public void delete(byte[] key) {
         recordWrite(key.length);
-        image = new StateImage(image.entries().minus(key));
+        image = image.delete(key);
     }
 
     @Override
     public void deleteRange(byte[] start, byte[] end) {
         recordWrite(start.length + end.length);
-        image.scan(start, end, (key, value) -> {
-            image = new StateImage(image.entries().minus(key));
-            return true;
-        });
+        image = image.deleteRange(new KeyRange(start, end));
     }
 
+    /** A file that a fault has damaged since it was verified stops the process. */
     @Override
-    public StoreSnapshot openSnapshot() {
-        openSnapshotCount++;
-        return new Snapshot(image);
-    }
-
-    @Override
-    public void checkpoint(Runnable onDurable) {
-        if (checkpointRunning) {
-            throw new IllegalStateException("checkpoint was called while another checkpoint is running");
+    public void ingestTable(long tableId) {
+        recordWrite(Long.BYTES);
+        ByteString bytes = tableFiles.getBytes(tableId);
+        StateImage table = bytes == null ? null : StateImage.decodeTable(bytes);
+        if (table == null) {
+            process.crash();
+            throw new DiskFailureException("table file " + Long.toHexString(tableId) + " is damaged");
         }
-        checkpointRunning = true;
-        dirtyByteCount = 0;
-        disk.saveState(process, image, () -> {
-            checkpointRunning = false;
+        if (!process.isCrashed()) {
+            history.addIngestion(table, !image.hasRows(table.getRange()));
+        }
+        image = image.putAll(table);
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot(KeyRange range) {
+        openSnapshotCount++;
+        return new FakeSnapshot(this, range, image);
+    }
+
+    @Override
+    public void commit() {
+        if (uncommittedByteCount > 0 && !process.isCrashed()) {
+            history.addBatch(image);
+        }
+        uncommittedByteCount = 0;
+    }
+
+    /** Delays overlap, but whichever ends first completes the oldest flush. */
+    @Override
+    public void flush(Runnable onDurable) {
+        commit();
+        long batchNumber = history.getLastBatchNumber();
+        pendingFlushes.add(() -> {
+            history.persistBatches(batchNumber);
             onDurable.run();
         });
+        disk.scheduleFlush(process, () -> pendingFlushes.remove().run());
     }
 
     @Override
-    public long getDirtyByteCount() {
-        return dirtyByteCount;
+    public long getUncommittedByteCount() {
+        return uncommittedByteCount;
+    }
+
+    @Override
+    public boolean isWriteStalled() {
+        return disk.isWriteStalled();
     }
 
     @Override
@@ -128,6 +155,29 @@ public final class FakeStateStore implements StateStore {
         return disk.isCongested();
     }
 
+    @Override
+    public DiskUsage getDiskUsage() {
+        return new DiskUsage(1L << 40, (1L << 40) - image.byteCount(), image.byteCount(), 0, 0);
+    }
+
+    @Override
+    public void setBackgroundRate(long bytesPerSecond) {
+        backgroundBytesPerSecond = bytesPerSecond;
+    }
+
+    @Override
+    public void setCorruptionListener(Consumer<KeyRange> listener) {}
+
+    @Override
+    public FakeTableFiles getTableFiles() {
+        return tableFiles;
+    }
+
+    /** Returns the last rate that was set, or 0. */
+    public long getBackgroundRate() {
+        return backgroundBytesPerSecond;
+    }
+
     public int getOpenSnapshotCount() {
         return openSnapshotCount;
     }
@@ -136,44 +186,19 @@ public final class FakeStateStore implements StateStore {
         return image.entries().size();
     }
 
+    void releaseSnapshot() {
+        openSnapshotCount--;
+    }
+
+    void scheduleRead(List<KeyRange> ranges, Runnable completion) {
+        disk.scheduleRead(process, completion);
+    }
+
     private void recordWrite(int byteCount) {
         if (runningScanCount > 0) {
             throw new IllegalStateException("a scan's visitor wrote to the store");
         }
-        dirtyByteCount += byteCount;
+        uncommittedByteCount += Math.max(1, byteCount);
         process.recordStoreWrite();
-    }
-
-    private final class Snapshot implements StoreSnapshot {
-        private @Nullable StateImage contents;
-
-        Snapshot(StateImage contents) {
-            this.contents = contents;
-        }
-
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-            return getContents().get(key);
-        }
-
-        @Override
-        public void scan(byte[] start, byte[] end, Visitor visitor) {
-            getContents().scan(start, end, visitor);
-        }
-
-        @Override
-        public void close() {
-            if (contents != null) {
-                contents = null;
-                openSnapshotCount--;
-            }
-        }
-
-        private StateImage getContents() {
-            if (contents == null) {
-                throw new IllegalStateException("a store snapshot was read after close");
-            }
-            return contents;
-        }
     }
 }

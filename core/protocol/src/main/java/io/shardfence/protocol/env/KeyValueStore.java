@@ -1,30 +1,58 @@
 package io.shardfence.protocol.env;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A state machine's storage. Writes are visible at once. Callers never modify an array that they passed or got. */
+/**
+ * A state machine's storage. Methods and callbacks run on the logic thread, and only {@link #get} and {@link #scan} wait
+ * for the disk. Writes are visible at once. Callers never modify an array that they passed or got.
+ */
 public interface KeyValueStore extends StoreReader {
     void put(byte[] key, byte[] value);
 
-    /**
-     * As {@link #put}, and reads the previous value without waiting for it. The listener's task runs once, on the logic
-     * thread: within this call, within {@link #finishExchanges}, or soon by itself. It must not use the store.
-     */
-    void exchange(byte[] key, byte[] value, ExchangeListener listener);
+    /** As {@link #put}, and reads the previous value. It blocks, and the listener's task runs within the call. */
+    default void exchange(byte[] key, byte[] value, ExchangeListener listener) {
+        byte[] previousValue = get(key);
+        put(key, value);
+        listener.createTask(previousValue).run();
+    }
 
-    /** Blocks until the task of every {@link #exchange} has run. */
-    void finishExchanges();
+    default void finishExchanges() {}
 
     void delete(byte[] key);
 
-    /** Takes constant time, but slows reads until the next compaction, so it is for large ranges. */
+    /** Takes constant time for a range of any size. The store reclaims the space by itself, within seconds. */
     void deleteRange(byte[] start, byte[] end);
 
-    StoreSnapshot openSnapshot();
+    /**
+     * Reads each key as of some moment between the call and the callback, which may run within the call. An absent key
+     * has the value null.
+     */
+    void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues);
+
+    /** Includes uncommitted writes. Until it is closed it keeps old versions on the disk, also outside {@code range}. */
+    StoreSnapshot openSnapshot(KeyRange range);
+
+    default StoreSnapshot openSnapshot() {
+        byte[] end = new byte[Long.BYTES];
+        Arrays.fill(end, (byte) 0xff);
+        return openSnapshot(new KeyRange(new byte[0], end));
+    }
+
+    /**
+     * Puts all rows of a file that {@link TableFiles#has} reports. Its keys are absolute: no namespace adds a prefix. The
+     * caller keeps the file until a {@link StateStore#flush} after this call is durable.
+     *
+     * <p>The file's key range, from its first key to its last, is an exception to atomicity. After a crash that loses
+     * this call's batch, the range may already hold the file's rows, and may have lost the rows that earlier calls
+     * deleted. Ingesting the file again is harmless.
+     */
+    void ingestTable(long tableId);
 
     /** Receives the value that an exchange replaced, or null if there was none. */
     interface ExchangeListener {
-        /** Runs on any thread, so it must be pure. The task that it returns should not retain a large value. */
         Runnable createTask(byte @Nullable [] previousValue);
     }
 }

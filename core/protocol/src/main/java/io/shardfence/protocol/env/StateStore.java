@@ -1,22 +1,54 @@
 package io.shardfence.protocol.env;
 
+import java.util.function.Consumer;
+
 /**
- * The one store of a process. It has no write-ahead log, because the Raft log is one: after a crash it holds exactly the
- * writes that preceded some call of {@link #checkpoint}, no older than the last that completed.
+ * The one store of a process. It has no write-ahead log, because the Raft log is one. After a crash it holds some prefix
+ * of the committed batches, no shorter than the last durable {@link #flush} covered, and no uncommitted write.
  */
 public interface StateStore extends KeyValueStore {
-    /** Fixes the present contents within the call, and saves them in the background. One runs at a time. */
-    void checkpoint(Runnable onDurable);
+    /** Ends an atomic batch, which may become durable at any later moment. */
+    void commit();
 
-    /** Returns the table files on the same disk. */
-    TableFiles getTableFiles();
+    /** Commits, and makes all batches durable. Callbacks run in the order of the calls, and never within them. */
+    void flush(Runnable onDurable);
 
-    /** Returns the memory used by the writes since the last checkpoint began. */
-    long getDirtyByteCount();
+    /** Returns the memory that the writes since the last commit take. */
+    long getUncommittedByteCount();
 
-    /** Returns whether background work is behind or the disk is nearly full, so that new load should be refused. */
+    /**
+     * Returns whether committed batches wait in memory up to their limit, so that the caller must pause its writes. It
+     * ends by itself, without a notification.
+     */
+    boolean isWriteStalled();
+
+    /** Returns whether background work is so far behind that new load should be refused. */
     boolean isCongested();
 
-    /** Returns whether the congestion is caused by low disk space, and so will not end by itself. */
+    /** Returns whether the disk is down to its reserve, so that growth should be refused. Deletions still work. */
     boolean isDiskNearlyFull();
+
+    DiskUsage getDiskUsage();
+
+    /** Returns the files that this store exports to and ingests from. */
+    TableFiles getTableFiles();
+
+    /** Paces flushes and compactions. The store exceeds the rate when it must, to avoid a stall or a full disk. */
+    void setBackgroundRate(long bytesPerSecond);
+
+    /**
+     * Reports damaged table files, instead of stopping the process. {@code listener} gets a range that encloses the
+     * damage, perhaps repeatedly, until the owner deletes it. An asynchronous call that met the damage never completes.
+     */
+    void setCorruptionListener(Consumer<KeyRange> listener);
+
+    /** The former name of {@link #flush}. */
+    default void checkpoint(Runnable onDurable) {
+        flush(onDurable);
+    }
+
+    /** The former name of {@link #getUncommittedByteCount}. */
+    default long getDirtyByteCount() {
+        return getUncommittedByteCount();
+    }
 }

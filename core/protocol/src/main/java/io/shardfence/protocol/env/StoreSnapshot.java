@@ -1,7 +1,51 @@
 package io.shardfence.protocol.env;
 
-/** The contents of a store at one instant. */
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A key range of a store at one instant. Every range passed to it must lie within that range, and is read in the order
+ * given. No callback runs within its call, and pending callbacks may run in any order.
+ */
 public interface StoreSnapshot extends StoreReader, AutoCloseable {
+    /** Keys that differ within this many bytes never share a table file, so dropping one such prefix unlinks files. */
+    int TABLE_PREFIX_BYTES = 9;
+
+    /** Ends the page once it has {@code maxRowCount} rows, or keys and values of {@code maxBytes} or more. */
+    void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage);
+
+    /**
+     * Writes rows to a table file for {@link KeyValueStore#ingestTable}. Each key loses its first {@code
+     * strippedByteCount} bytes and gains {@code newPrefix}, and the results must ascend. The file ends once its keys and
+     * values have {@code maxBytes} or more. From 1/64 of that, it also ends where the first {@link #TABLE_PREFIX_BYTES}
+     * of the new keys change.
+     */
+    void exportTable(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            Consumer<TableExport> onExport);
+
+    /** The callbacks of pending calls never run, and their files are deleted. */
     @Override
     void close();
+
+    /** Returns the key that {@link #exportTable} writes for {@code key}. */
+    static byte[] replacePrefix(byte[] key, int strippedByteCount, byte[] newPrefix) {
+        byte[] newKey = Arrays.copyOf(newPrefix, newPrefix.length + key.length - strippedByteCount);
+        System.arraycopy(key, strippedByteCount, newKey, newPrefix.length, key.length - strippedByteCount);
+        return newKey;
+    }
+
+    /** Returns whether an export that holds {@code byteCount} bytes, up to {@code lastKey}, ends before {@code nextKey}. */
+    static boolean isExportComplete(long byteCount, long maxBytes, byte[] lastKey, byte[] nextKey) {
+        return byteCount >= maxBytes || (byteCount >= maxBytes / 64 && !haveSameTablePrefix(lastKey, nextKey));
+    }
+
+    static boolean haveSameTablePrefix(byte[] key, byte[] otherKey) {
+        int index = Arrays.mismatch(key, otherKey);
+        return index < 0 || index >= TABLE_PREFIX_BYTES;
+    }
 }

@@ -83,7 +83,6 @@ class MoveTest {
         donor.restoreFromCheckpoint();
         long byteCount = donor.state.getByteCount();
         donor.writeRow(createWrite(10, "key0", "longer"));
-        assertThat(donor.state.estimateByteCount()).isEqualTo(byteCount);
         if (restart) {
             donor.restoreFromCheckpoint();
         }

@@ -8,6 +8,7 @@ import io.shardfence.storage.ClosableLogStore;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.rocks.RocksLogStore;
 import io.shardfence.storage.rocks.RocksStateStore;
+import io.shardfence.storage.rocks.StateStoreOptions;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.IOException;
 import java.io.StringReader;
@@ -39,8 +40,11 @@ public final class DataDirectory implements AutoCloseable {
     private final Path path;
     private final FileChannel lockChannel;
     private final LogStoreKind logStoreKind;
+    private final StateStoreOptions stateOptions;
 
-    private DataDirectory(Path path, FileChannel lockChannel, LogStoreKind logStoreKind) {
+    private DataDirectory(
+            Path path, FileChannel lockChannel, LogStoreKind logStoreKind, StateStoreOptions stateOptions) {
+        this.stateOptions = stateOptions;
         this.path = path;
         this.lockChannel = lockChannel;
         this.logStoreKind = logStoreKind;
@@ -55,7 +59,11 @@ public final class DataDirectory implements AutoCloseable {
                     FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             try {
                 acquireLock(path, lockChannel);
-                return new DataDirectory(path, lockChannel, loadIdentity(path, file, node));
+                return new DataDirectory(
+                        path,
+                        lockChannel,
+                        loadIdentity(path, file, node),
+                        new StateStoreOptions(256L << 20, node.role() == NodeEntry.Role.SERVER));
             } catch (RuntimeException | IOException e) {
                 lockChannel.close();
                 throw e;
@@ -77,7 +85,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore openStateStore(Executor logicExecutor) {
-        return new RocksStateStore(path.resolve(STATE_DIRECTORY), logicExecutor);
+        return new RocksStateStore(path.resolve(STATE_DIRECTORY), stateOptions, logicExecutor);
     }
 
     @Override

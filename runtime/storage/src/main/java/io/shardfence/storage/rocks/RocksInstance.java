@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import org.rocksdb.AbstractEventListener;
+import java.util.function.Supplier;
 import org.rocksdb.AbstractNativeReference;
-import org.rocksdb.BackgroundErrorReason;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -25,9 +25,13 @@ final class RocksInstance implements AutoCloseable {
     private final Options options;
 
     RocksInstance(Path directory) {
+        this(directory, ColumnFamilyOptions::new);
+    }
+
+    RocksInstance(Path directory, Supplier<ColumnFamilyOptions> baseOptions) {
         this.directory = directory;
         NativeLibrary.load(directory.resolveSibling("cache"));
-        options = registerResource(new Options())
+        options = registerResource(new Options(registerResource(new DBOptions()), registerResource(baseOptions.get())))
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setAllowConcurrentMemtableWrite(false)
@@ -43,14 +47,12 @@ final class RocksInstance implements AutoCloseable {
                 .setBytesPerSync(512 << 10)
                 .setStrictBytesPerSync(true)
                 .setAvoidFlushDuringShutdown(true)
-                .setMaxBgErrorResumeCount(0)
                 .setMaxFileOpeningThreads(1)
                 .setManifestPreallocationSize(64 << 10)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
                 .setMaxLogFileSize(4 << 20)
-                .setKeepLogFileNum(3)
-                .setListeners(List.of(registerResource(new AutoRecoveryDisabler())));
+                .setKeepLogFileNum(3);
     }
 
     Options getOptions() {
@@ -93,21 +95,6 @@ final class RocksInstance implements AutoCloseable {
                 BackgroundWork.removeDatabase(database);
             }
             resources.pop().close();
-        }
-    }
-
-    /**
-     * Recovery from a full disk would flush the memtable between two checkpoints. For a failed flush RocksJava throws
-     * before it calls this listener, and its native side takes that as false too.
-     */
-    private static final class AutoRecoveryDisabler extends AbstractEventListener {
-        AutoRecoveryDisabler() {
-            super(EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
-        }
-
-        @Override
-        public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status status) {
-            return false;
         }
     }
 }

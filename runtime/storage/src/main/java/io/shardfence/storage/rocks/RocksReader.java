@@ -1,6 +1,6 @@
 package io.shardfence.storage.rocks;
 
-import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.StoreReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -11,7 +11,7 @@ import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
 /** Reads a database at a snapshot, or at its latest state if that is null. */
-final class RocksReader implements StoreSnapshot {
+final class RocksReader implements StoreReader, AutoCloseable {
     private final RocksInstance instance;
     private final RocksDB database;
     private final @Nullable Snapshot snapshot;

@@ -1,104 +1,84 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.table.DiskTableFiles;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompactionOptionsUniversal;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.LRUCache;
-import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteOptions;
 
 /**
- * RocksDB without a write-ahead log, configured to flush only in {@link #checkpoint}. The empty key is reserved for a
- * marker that is clean exactly at checkpoints, so a flush at any other time is detected at the next open.
+ * A leveled RocksDB database without a write-ahead log. Writes collect in an {@link Overlay}, and the {@link
+ * StoreWriter} applies each committed batch atomically, so a flush is valid at any moment. The empty key is reserved.
  */
 public final class RocksStateStore implements StateStore, AutoCloseable {
-    /** RocksDB's maximum, so that no memtable fills. */
-    private static final long WRITE_BUFFER_BYTES = 64L << 30;
+    /** Each committed batch that waits costs every read a lookup. */
+    private static final int MAX_WAITING_BATCH_COUNT = 64;
 
-    /** Without a limit, one write that omits disableWAL would preallocate 1.1 times WRITE_BUFFER_BYTES on disk. */
-    private static final long MAX_WAL_BYTES = 1 << 20;
+    private static final int CONGESTED_READ_COUNT = 4_096;
 
-    private static final long MEMTABLE_FILTER_BYTES = 512 << 10;
-    private static final long BLOCK_CACHE_BYTES = 32 << 20;
-    private static final int SORTED_RUN_TRIGGER = 10;
-    private static final int ENTRY_OVERHEAD_BYTES = 32;
-    private static final long MAX_DIRTY_BYTES = 512L << 20;
-    private static final byte[] MARKER_KEY = {};
-    private static final byte[] FIRST_USER_KEY = {0};
-    private static final byte[] MARKER_CLEAN = {0};
-    private static final byte[] MARKER_DIRTY = {1};
-
-    private final RocksInstance instance;
-    private final RocksDB database;
-    private final RocksReader reader;
-    private final WriteOptions writeOptions;
-    private final FlushOptions flushOptions;
-    private final BackgroundMonitor monitor;
-    private final WriteQueue queue;
     private final DiskTableFiles tableFiles;
-    private final boolean queuesWrites;
-    private long dirtyByteCount;
-    private boolean checkpointRunning;
+    private final StoreThreads threads;
+    private final BackgroundErrors errors;
+    private final StateDatabase database;
+    private final DeletedRanges deletedRanges;
+    private final BackgroundMonitor monitor;
+    private final Flusher flusher;
+    private final StoreWriter writer;
+    private final PointReader reader;
+    private final RocksSnapshot.Context snapshotContext;
+    private final Overlay overlay = new Overlay();
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
-    public RocksStateStore(Path directory, Executor logicExecutor) {
-        // On one core the write queue only adds CPU time. See journal/write-path.md.
-        this(directory, logicExecutor, Runtime.getRuntime().availableProcessors() > 1);
+    public RocksStateStore(Path directory, StateStoreOptions options, Executor logicExecutor) {
+        this(directory, options, logicExecutor, DiskSpace.forDirectory(directory), Reclaimer.ROUND_INTERVAL_MS);
     }
 
-    RocksStateStore(Path directory, Executor logicExecutor, boolean queuesWrites) {
-        this.queuesWrites = queuesWrites;
-        instance = new RocksInstance(directory);
-        RateLimiter rateLimiter = instance.registerResource(BackgroundMonitor.createRateLimiter());
-        configureOptions(instance, rateLimiter);
-        writeOptions = instance.registerResource(new WriteOptions()).setDisableWAL(true);
-        // With these two, flush() switches the memtable and returns without waiting for anything.
-        flushOptions = instance.registerResource(new FlushOptions())
-                .setWaitForFlush(false)
-                .setAllowWriteStall(true);
-        DiskSpaceGuard spaceGuard = new DiskSpaceGuard(directory.toFile(), instance.getOptions());
-        database = instance.openDatabase();
-        reader = new RocksReader(instance, database, null);
-        if (Arrays.equals(reader.get(MARKER_KEY), MARKER_DIRTY)) {
-            reader.close();
-            instance.close();
-            throw StorageException.forCorruption(directory + " was flushed between two checkpoints");
-        }
-        monitor = new BackgroundMonitor(directory, database, rateLimiter, spaceGuard, logicExecutor);
-        queue = new WriteQueue(new BatchWriter(instance, database, writeOptions), logicExecutor);
+    RocksStateStore(
+            Path directory,
+            StateStoreOptions options,
+            Executor logicExecutor,
+            DiskSpace diskSpace,
+            long reclaimIntervalMs) {
         tableFiles = new DiskTableFiles(directory.resolve("tables"), logicExecutor);
-    }
-
-    /** Universal compaction rewrites uniformly hashed keys far less often than leveled compaction does. */
-    static void configureOptions(RocksInstance instance, RateLimiter rateLimiter) {
-        instance.getOptions()
-                .setWriteBufferSize(WRITE_BUFFER_BYTES)
-                .setMaxTotalWalSize(MAX_WAL_BYTES)
-                .setMemtableWholeKeyFiltering(true)
-                .setMemtablePrefixBloomSizeRatio((double) MEMTABLE_FILTER_BYTES / WRITE_BUFFER_BYTES)
-                .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setLevel0FileNumCompactionTrigger(SORTED_RUN_TRIGGER)
-                .setCompactionOptionsUniversal(instance.registerResource(new CompactionOptionsUniversal())
-                        .setSizeRatio(20)
-                        .setMinMergeWidth(4))
-                .setMaxBackgroundJobs(3)
-                .setRateLimiter(rateLimiter)
-                .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockSize(8 << 10)
-                        .setBlockCache(instance.registerResource(new LRUCache(BLOCK_CACHE_BYTES, 2)))
-                        .setFilterPolicy(instance.registerResource(new BloomFilter(10))));
+        RocksInstance instance = new RocksInstance(directory, StateDatabase::createBaseOptions);
+        threads = new StoreThreads(instance, logicExecutor);
+        CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();
+        errors = new BackgroundErrors(threads, () -> threads.awaitResult(openedDatabase));
+        try {
+            StoreSizes sizes = new StoreSizes(options.memoryBudgetBytes(), diskSpace.getCapacityBytes());
+            database = new StateDatabase(
+                    directory,
+                    sizes,
+                    options.partitionsTables(),
+                    instance,
+                    errors.createListener(threads.monitor::submit));
+            openedDatabase.complete(database.rocks);
+            deletedRanges = new DeletedRanges(database);
+            monitor = new BackgroundMonitor(database, threads, errors, diskSpace);
+        } catch (RocksDBException | RuntimeException e) {
+            threads.close(() -> {});
+            instance.close();
+            tableFiles.close();
+            throw e instanceof RocksDBException error
+                    ? instance.createError("open", error)
+                    : StorageException.forFailure("cannot open " + directory, e);
+        }
+        flusher = new Flusher(database, threads);
+        writer = new StoreWriter(database, threads, flusher, deletedRanges, monitor::isCompactionBehind);
+        reader = new PointReader(database, threads, errors);
+        snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
+        new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, reclaimIntervalMs).start();
+        threads.writer.submit(this::pollFlusher);
     }
 
     @Override
@@ -108,99 +88,108 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        PendingWrite write = queue.findWrite(checkKey(key));
-        return write == null ? reader.get(key) : write.value;
+        threads.checkRunning();
+        try {
+            return reader.readBlocking(overlay.lookUp(checkKey(key)));
+        } catch (RocksDBException e) {
+            throw database.instance.createError("read", e);
+        }
+    }
+
+    /** The database may get some of the overlay's writes meanwhile. They are blind, so repeating them changes nothing. */
+    @Override
+    public void scan(byte[] start, byte[] end, Visitor visitor) {
+        threads.checkRunning();
+        KeyRange range = new KeyRange(start, end);
+        if (range.isEmpty()) {
+            return;
+        }
+        SortedOverlay sortedOverlay = new SortedOverlay(range);
+        overlay.forEachWrite(write -> {
+            if (!(write instanceof Ingestion ingestion) || ingestion.awaitIfOverlapping(range, threads)) {
+                sortedOverlay.apply(write);
+            }
+        });
+        try (RowCursor cursor = new RowCursor(database.rocks, new ReadOptions(), range, sortedOverlay)) {
+            byte[] key = cursor.advance();
+            while (key != null && visitor.visit(key, cursor.getValue())) {
+                key = cursor.advance();
+            }
+        } catch (RocksDBException e) {
+            throw database.instance.createError("scan", e);
+        }
     }
 
     @Override
-    public void scan(byte[] start, byte[] end, Visitor visitor) {
-        queue.drainRange(start, end);
-        reader.scan(skipMarker(start), end, visitor);
+    public void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
+        threads.checkRunning();
+        keys.forEach(RocksStateStore::checkKey);
+        reader.read(overlay, keys, onValues);
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
-        writeValue(key, value, null);
-    }
-
-    @Override
-    public void exchange(byte[] key, byte[] value, ExchangeListener listener) {
-        writeValue(key, value, listener);
-    }
-
-    @Override
-    public void finishExchanges() {
-        queue.drainAll();
-        queue.runListeners();
+        overlay.addPoint(checkKey(key), value);
     }
 
     @Override
     public void delete(byte[] key) {
-        writeValue(key, null, null);
+        overlay.addPoint(checkKey(key), null);
     }
 
     @Override
     public void deleteRange(byte[] start, byte[] end) {
-        if (Arrays.compareUnsigned(skipMarker(start), end) >= 0) {
-            return;
-        }
-        recordWrite(start.length + end.length);
-        queue.drainRange(start, end);
-        try {
-            database.deleteRange(writeOptions, skipMarker(start), end);
-        } catch (RocksDBException e) {
-            throw instance.createError("write", e);
+        KeyRange range = RowCursor.skipReservedKey(new KeyRange(start, end));
+        if (!range.isEmpty()) {
+            overlay.addRangeDeletion(range);
         }
     }
 
     @Override
-    public StoreSnapshot openSnapshot() {
-        queue.drainAll();
-        RocksReader snapshot = new RocksReader(instance, database, database.getSnapshot());
-        return new StoreSnapshot() {
-            @Override
-            public byte @Nullable [] get(byte[] key) {
-                return snapshot.get(checkKey(key));
-            }
-
-            @Override
-            public void scan(byte[] start, byte[] end, Visitor visitor) {
-                snapshot.scan(skipMarker(start), end, visitor);
-            }
-
-            @Override
-            public void close() {
-                tableFiles.close();
-                snapshot.close();
-            }
-        };
+    public void ingestTable(long tableId) {
+        if (!tableFiles.has(tableId)) {
+            throw new IllegalStateException("table file " + Long.toHexString(tableId) + " is absent or not verified");
+        }
+        overlay.addIngestion(tableFiles.getPath(tableId), database::readTableRange);
+        submitAfterWrites(() -> {});
     }
 
     @Override
-    public void checkpoint(Runnable onDurable) {
-        if (checkpointRunning) {
-            throw new IllegalStateException("the previous checkpoint has not completed");
-        }
-        checkpointRunning = true;
-        queue.drainAll();
-        try {
-            if (dirtyByteCount > 0) {
-                database.put(writeOptions, MARKER_KEY, MARKER_CLEAN);
-                database.flush(flushOptions);
-                dirtyByteCount = 0;
-            }
-        } catch (RocksDBException e) {
-            throw instance.createError("checkpoint", e);
-        }
-        monitor.awaitFlush(() -> {
-            checkpointRunning = false;
-            onDurable.run();
-        });
+    public StoreSnapshot openSnapshot(KeyRange range) {
+        RocksSnapshot snapshot = new RocksSnapshot(snapshotContext, range);
+        submitAfterWrites(() -> snapshot.takeContents(writer));
+        return snapshot;
     }
 
     @Override
-    public long getDirtyByteCount() {
-        return dirtyByteCount;
+    public void commit() {
+        if (overlay.getUncommittedByteCount() > 0) {
+            submitAfterWrites(writer::commitStagedWrites);
+            threads.writer.submit(overlay.closeBatch()::run);
+        }
+    }
+
+    @Override
+    public void flush(Runnable onDurable) {
+        commit();
+        threads.writer.submit(() -> flusher.request(() -> threads.runOnLogicThread(onDurable)));
+    }
+
+    @Override
+    public long getUncommittedByteCount() {
+        return overlay.getUncommittedByteCount();
+    }
+
+    @Override
+    public boolean isWriteStalled() {
+        return overlay.getCommittedByteCount() >= database.sizes.getOverlayBytes()
+                || overlay.getCommittedBatchCount() >= MAX_WAITING_BATCH_COUNT;
+    }
+
+    @Override
+    public boolean isCongested() {
+        return (isWriteStalled() && (monitor.isCompactionBehind() || errors.isDiskFull()))
+                || threads.readers.getQueuedTaskCount() >= CONGESTED_READ_COUNT;
     }
 
     @Override
@@ -209,58 +198,43 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
-    public boolean isCongested() {
-        return dirtyByteCount > MAX_DIRTY_BYTES || monitor.isCongested();
+    public DiskUsage getDiskUsage() {
+        return monitor.getUsage();
     }
 
-    /** As in a crash, the writes since the last checkpoint are lost. */
+    @Override
+    public void setBackgroundRate(long bytesPerSecond) {
+        monitor.setRequestedRate(bytesPerSecond);
+    }
+
+    @Override
+    public void setCorruptionListener(Consumer<KeyRange> listener) {
+        errors.setCorruptionListener(listener);
+    }
+
+    /** As in a crash, the writes that are not durable may be lost. */
     @Override
     public void close() {
-        queue.close();
-        monitor.close();
-        reader.close();
-        instance.close();
-    }
-
-    /** Flushes as a misconfigured RocksDB would, for the test of the marker. */
-    void flushWithoutCheckpoint() throws RocksDBException {
-        queue.drainAll();
-        try (FlushOptions options = new FlushOptions()) {
-            database.flush(options);
+        if (database.rocks.isOwningHandle()) {
+            threads.close(() -> database.rocks.cancelAllBackgroundWork(false));
+            deletedRanges.releaseAllSnapshots();
+            database.instance.close();
+            tableFiles.close();
         }
     }
 
-    private void writeValue(byte[] key, byte @Nullable [] value, @Nullable ExchangeListener listener) {
-        PendingWrite write = new PendingWrite(checkKey(key), value);
-        recordWrite(write.getByteCount());
-        if (queuesWrites) {
-            queue.addWrite(write, listener);
-            return;
-        }
-        if (listener != null) {
-            listener.createTask(reader.get(key)).run();
-        }
-        try {
-            if (value == null) {
-                database.delete(writeOptions, key);
-            } else {
-                database.put(writeOptions, key, value);
-            }
-        } catch (RocksDBException e) {
-            throw instance.createError("write", e);
-        }
+    /** A flush that RocksDB started by itself may fail too, and only the flusher repeats it. */
+    private void pollFlusher() throws RocksDBException {
+        flusher.poll();
+        threads.writer.schedule(Reclaimer.ROUND_INTERVAL_MS, this::pollFlusher);
     }
 
-    private void recordWrite(int byteCount) {
-        if (dirtyByteCount == 0) {
-            try {
-                database.put(writeOptions, MARKER_KEY, MARKER_DIRTY);
-            } catch (RocksDBException e) {
-                throw instance.createError("write", e);
-            }
-        }
-        dirtyByteCount += byteCount + ENTRY_OVERHEAD_BYTES;
-        monitor.recordWrite(byteCount + ENTRY_OVERHEAD_BYTES);
+    private void submitAfterWrites(StoreThreads.Task task) {
+        List<Write> writes = overlay.takeNewWrites();
+        threads.writer.submit(() -> {
+            writer.stageWrites(writes);
+            task.run();
+        });
     }
 
     private static byte[] checkKey(byte[] key) {
@@ -268,9 +242,5 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             throw new IllegalArgumentException("the empty key is reserved");
         }
         return key;
-    }
-
-    private static byte[] skipMarker(byte[] start) {
-        return start.length == 0 ? FIRST_USER_KEY : start;
     }
 }

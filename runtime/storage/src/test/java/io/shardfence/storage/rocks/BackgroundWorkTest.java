@@ -37,18 +37,16 @@ final class BackgroundWorkTest {
     }
 
     @Test
-    void cancellationFlushesNothingAfterLastCheckpoint(@TempDir Path directory) {
-        Path stateDirectory = directory.resolve("state");
-        try (RocksStateStore store = new RocksStateStore(stateDirectory, Runnable::run)) {
+    void cancellationSavesNoUncommittedWrite(@TempDir Path directory) {
+        try (RocksStateStore store = SmallStores.open(directory, Runnable::run)) {
             CompletableFuture<Boolean> durable = new CompletableFuture<>();
             store.put(KEY, new byte[] {1});
-            store.checkpoint(() -> durable.complete(true));
+            store.flush(() -> durable.complete(true));
             durable.join();
             store.put(KEY, new byte[] {2});
-            store.finishExchanges();
             BackgroundWork.cancelAndWait();
         }
-        try (RocksStateStore store = new RocksStateStore(stateDirectory, Runnable::run)) {
+        try (RocksStateStore store = SmallStores.open(directory, Runnable::run)) {
             assertArrayEquals(new byte[] {1}, store.get(KEY));
         }
     }
@@ -58,13 +56,13 @@ final class BackgroundWorkTest {
 
         public static void main(String[] arguments) throws IOException {
             Path directory = Path.of(arguments[0]);
-            RocksStateStore store = new RocksStateStore(directory, task -> {});
+            RocksStateStore store = new RocksStateStore(directory, new StateStoreOptions(1L << 30, true), task -> {});
             for (int fileNumber = 1; fileNumber < 100; fileNumber++) {
                 Files.createSymbolicLink(directory.resolve("%06d.sst".formatted(fileNumber)), Path.of("/dev/full"));
             }
             // The flush copies this value before its first write, so it fails after the halt has begun.
             store.put(KEY, new byte[32 << 20]);
-            store.checkpoint(() -> {});
+            store.flush(() -> {});
             BackgroundWork.cancelAndWait();
             Runtime.getRuntime().halt(EXIT_CODE);
         }

@@ -1,0 +1,12 @@
+package io.shardfence.protocol.env;
+
+/**
+ * A recent sample of the disk of a {@link StateStore}.
+ *
+ * @param freeBytes what the file system has left for this process
+ * @param liveTableBytes the store's table files, with the old versions that compaction has yet to drop
+ * @param compactionDebtBytes an estimate of what compaction must rewrite to catch up
+ * @param reserveBytes the free space below which {@link StateStore#isDiskNearlyFull} holds
+ */
+public record DiskUsage(
+        long capacityBytes, long freeBytes, long liveTableBytes, long compactionDebtBytes, long reserveBytes) {}

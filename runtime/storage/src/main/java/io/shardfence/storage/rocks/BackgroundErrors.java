@@ -1,0 +1,104 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.CompactionJobInfo;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Judges the errors of flushes, compactions and asynchronous reads. A full disk is retried, and damage is reported. */
+final class BackgroundErrors {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
+    private static final Pattern TABLE_FILE_NAME = Pattern.compile("/\\d+\\.sst");
+    private static final long DISK_FULL_DURATION_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private final StoreThreads threads;
+    private final Supplier<RocksDB> database;
+    private volatile long diskFullTimeNs = System.nanoTime() - DISK_FULL_DURATION_NS;
+    private volatile @Nullable Consumer<KeyRange> corruptionListener;
+
+    BackgroundErrors(StoreThreads threads, Supplier<RocksDB> database) {
+        this.threads = threads;
+        this.database = database;
+    }
+
+    void setCorruptionListener(Consumer<KeyRange> listener) {
+        corruptionListener = listener;
+    }
+
+    /** Not {@code onBackgroundError}: RocksJava throws on the reason that a flush without a log reports. */
+    AbstractEventListener createListener(Consumer<StoreThreads.Task> executor) {
+        return new AbstractEventListener(
+                AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED,
+                AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED) {
+            @Override
+            public void onTableFileCreated(TableFileCreationInfo file) {
+                submitStatus(file.getStatus());
+            }
+
+            @Override
+            public void onCompactionCompleted(RocksDB unused, CompactionJobInfo compaction) {
+                submitStatus(compaction.status());
+            }
+
+            private void submitStatus(Status status) {
+                if (status.getCode() == Status.Code.IOError || StateDatabase.isCorruption(status)) {
+                    executor.accept(() -> handleError(new RocksDBException(status)));
+                }
+            }
+        };
+    }
+
+    /** RocksDB repeats a failed compaction, and the writer a failed flush, every second. */
+    boolean isDiskFull() {
+        return System.nanoTime() - diskFullTimeNs < DISK_FULL_DURATION_NS;
+    }
+
+    void runReportingCorruption(StoreThreads.Task task) throws RocksDBException, IOException {
+        try {
+            task.run();
+        } catch (RocksDBException e) {
+            reportCorruption(e);
+        }
+    }
+
+    /** Rethrows {@code error} unless the store can continue. */
+    void handleError(RocksDBException error) throws RocksDBException {
+        if (StateDatabase.isDiskFull(error.getStatus())) {
+            if (!isDiskFull()) {
+                LOG.warn("a flush or compaction will be retried: {}", error.getMessage());
+            }
+            diskFullTimeNs = System.nanoTime();
+        } else {
+            reportCorruption(error);
+        }
+    }
+
+    /** Deleting a range does not unlink a file in level 0, so damage there is fatal. */
+    private void reportCorruption(RocksDBException error) throws RocksDBException {
+        Consumer<KeyRange> listener = corruptionListener;
+        Matcher name = TABLE_FILE_NAME.matcher(String.valueOf(error.getMessage()));
+        if (listener == null || !StateDatabase.isCorruption(error.getStatus()) || !name.find()) {
+            throw error;
+        }
+        LiveFileMetaData file = database.get().getLiveFilesMetaData().stream()
+                .filter(candidate -> candidate.fileName().equals(name.group()) && candidate.level() > 0)
+                .findAny()
+                .orElseThrow(() -> error);
+        KeyRange range = KeyRange.createClosed(file.smallestKey(), file.largestKey());
+        LOG.error("the keys {} are damaged: {}", range, error.getMessage());
+        threads.runOnLogicThread(() -> listener.accept(range));
+    }
+}

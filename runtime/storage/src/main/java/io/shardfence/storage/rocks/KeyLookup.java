@@ -1,0 +1,27 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the overlay held for a key: its latest write, if any, and the later ingestions, which may replace it. */
+@SuppressWarnings("ArrayRecordComponent")
+record KeyLookup(byte[] key, @Nullable Write write, List<Ingestion> laterIngestions) {
+    boolean mayBlock() {
+        return !laterIngestions.isEmpty()
+                && laterIngestions.stream().anyMatch(ingestion -> ingestion.mayBlock(KeyRange.createClosed(key, key)));
+    }
+
+    /** Returns whether {@link #getOverlayValue} is current. If not, the database is. */
+    boolean awaitIsInOverlay(StoreThreads threads) {
+        boolean ingested = false;
+        for (Ingestion ingestion : laterIngestions) {
+            ingested |= ingestion.awaitIfOverlapping(KeyRange.createClosed(key, key), threads);
+        }
+        return write != null && !ingested;
+    }
+
+    byte @Nullable [] getOverlayValue() {
+        return write instanceof Write.Point point ? point.value() : null;
+    }
+}

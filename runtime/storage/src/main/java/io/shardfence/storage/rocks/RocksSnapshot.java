@@ -1,0 +1,204 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StorePage;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableExport;
+import io.shardfence.protocol.wire.TableFile;
+import io.shardfence.storage.table.DiskTableFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * A RocksDB snapshot of the committed batches, and the open batch's writes on top. The writer thread takes both when it
+ * reaches the snapshot's position among the writes, and calls wait for that in the background.
+ */
+final class RocksSnapshot implements StoreSnapshot {
+    private final Context context;
+    private final KeyRange range;
+    private final CompletableFuture<Contents> contents = new CompletableFuture<>();
+    /** One for the owner and one for each pending call, because native code would crash on a released snapshot. */
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    private volatile boolean closed;
+
+    RocksSnapshot(Context context, KeyRange range) {
+        this.context = context;
+        this.range = range;
+    }
+
+    /** Runs on the writer thread. */
+    void takeContents(StoreWriter writer) {
+        contents.complete(new Contents(context.deletedRanges().openSnapshot(range), writer.createOverlay(range)));
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        byte[][] result = {null};
+        KeyRange keys = KeyRange.createClosed(key, key);
+        scan(keys.start(), keys.end(), (unused, value) -> {
+            result[0] = value;
+            return false;
+        });
+        return result[0];
+    }
+
+    @Override
+    public void scan(byte[] start, byte[] end, Visitor visitor) {
+        List<KeyRange> ranges = checkRanges(List.of(new KeyRange(start, end)));
+        try {
+            visitRows(ranges, ReadOptions::new, (key, cursor) -> visitor.visit(key, cursor.getValue()));
+        } catch (RocksDBException e) {
+            throw context.database().instance.createError("scan", e);
+        }
+    }
+
+    @Override
+    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+        List<KeyRange> checkedRanges = checkRanges(ranges);
+        submitCall(context.threads().pageReaders, () -> {
+            List<byte[]> keys = new ArrayList<>();
+            List<byte[]> values = new ArrayList<>();
+            long[] byteCount = {0};
+            byte[] nextKey = visitRows(checkedRanges, ReadOptions::new, (key, cursor) -> {
+                if (keys.size() >= maxRowCount || byteCount[0] >= maxBytes) {
+                    return false;
+                }
+                byte[] value = cursor.getValue();
+                keys.add(key);
+                values.add(value);
+                byteCount[0] += key.length + value.length;
+                return true;
+            });
+            context.threads().runOnLogicThread(() -> {
+                if (!closed) {
+                    onPage.accept(new StorePage(keys, values, nextKey));
+                }
+            });
+        });
+    }
+
+    @Override
+    public void exportTable(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            Consumer<TableExport> onExport) {
+        List<KeyRange> checkedRanges = checkRanges(ranges);
+        boolean hasSpace = context.tableFiles()
+                .hasSpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
+        submitCall(context.threads().exporters, () -> {
+            TableExport export =
+                    hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.NO_SPACE;
+            context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
+        });
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            releaseReference();
+        }
+    }
+
+    private TableExport writeTable(List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes)
+            throws RocksDBException, IOException {
+        try (TableWriter writer = new TableWriter(context.database(), context.tableFiles(), maxBytes)) {
+            return writer.finish(visitRows(
+                    ranges,
+                    () -> new ReadOptions().setFillCache(false),
+                    (key, cursor) -> !closed
+                            && writer.addRow(StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix), cursor)));
+        } catch (RocksDBException e) {
+            if (StateDatabase.isDiskFull(e.getStatus())) {
+                return TableExport.NO_SPACE;
+            }
+            throw e;
+        }
+    }
+
+    private void deliverExport(TableExport export, Consumer<TableExport> onExport) {
+        TableFile table = export.table();
+        if (table != null) {
+            context.tableFiles().register(table);
+        }
+        if (!closed) {
+            onExport.accept(export);
+        } else if (table != null) {
+            context.tableFiles().delete(table.getId());
+        }
+    }
+
+    /** Returns the key that {@code visitor} refused, or null if it took all. */
+    private byte @Nullable [] visitRows(List<KeyRange> ranges, Supplier<ReadOptions> options, RowVisitor visitor)
+            throws RocksDBException {
+        Contents taken = context.threads().awaitResult(contents);
+        for (KeyRange subrange : ranges) {
+            try (RowCursor cursor = new RowCursor(
+                    context.database().rocks, options.get().setSnapshot(taken.snapshot()), subrange, taken.overlay())) {
+                for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
+                    if (!visitor.visit(key, cursor)) {
+                        return key;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private void submitCall(StoreThreads.Pool pool, StoreThreads.Task call) {
+        referenceCount.incrementAndGet();
+        pool.submit(() -> {
+            try {
+                if (!closed) {
+                    context.errors().runReportingCorruption(call);
+                }
+            } finally {
+                releaseReference();
+            }
+        });
+    }
+
+    private void releaseReference() {
+        if (referenceCount.decrementAndGet() == 0) {
+            context.threads()
+                    .writer
+                    .submit(() -> context.deletedRanges()
+                            .releaseSnapshot(contents.join().snapshot()));
+        }
+    }
+
+    /** Returns the ranges that are not empty. */
+    private List<KeyRange> checkRanges(List<KeyRange> ranges) {
+        context.threads().checkRunning();
+        if (closed || !ranges.stream().allMatch(range::encloses)) {
+            throw new IllegalStateException("the snapshot of " + range + " is closed, or does not enclose " + ranges);
+        }
+        return ranges.stream().filter(subrange -> !subrange.isEmpty()).toList();
+    }
+
+    /** What the snapshots of a store share. */
+    record Context(
+            StateDatabase database,
+            StoreThreads threads,
+            BackgroundErrors errors,
+            DeletedRanges deletedRanges,
+            DiskTableFiles tableFiles) {}
+
+    private record Contents(Snapshot snapshot, SortedOverlay overlay) {}
+
+    private interface RowVisitor {
+        boolean visit(byte[] key, RowCursor cursor) throws RocksDBException;
+    }
+}

@@ -1,0 +1,50 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The net effect of some writes on one key range, in key order. */
+final class SortedOverlay {
+    private final KeyRange range;
+    private final TreeMap<byte[], Write.Point> points = new TreeMap<>(Arrays::compareUnsigned);
+    private final RangeMap<Boolean> deletedRanges = new RangeMap<>();
+
+    SortedOverlay(KeyRange range) {
+        this.range = range;
+    }
+
+    /** The database must have an ingestion that overlaps the range. */
+    void apply(Write write) {
+        if (write instanceof Write.Point point) {
+            if (range.contains(point.key())) {
+                points.put(point.key(), point);
+            }
+        } else if (write instanceof Write.RangeDeletion deletion) {
+            deleteRange(deletion.range());
+        } else {
+            KeyRange ingestedRange = ((Ingestion) write).loadRange();
+            points.subMap(ingestedRange.start(), ingestedRange.end()).clear();
+            deletedRanges.remove(ingestedRange);
+        }
+    }
+
+    void deleteRange(KeyRange deletedRange) {
+        if (range.overlaps(deletedRange)) {
+            points.subMap(deletedRange.start(), deletedRange.end()).clear();
+            deletedRanges.put(deletedRange, true);
+        }
+    }
+
+    Iterator<Write.Point> iteratePoints(KeyRange subrange) {
+        return points.subMap(subrange.start(), subrange.end()).values().iterator();
+    }
+
+    /** Returns the end of the deleted range that hides the database's {@code key}, or null if there is none. */
+    byte @Nullable [] findDeletionEnd(byte[] key) {
+        RangeMap.Entry<Boolean> entry = deletedRanges.findEntry(key);
+        return entry == null ? null : entry.range().end();
+    }
+}

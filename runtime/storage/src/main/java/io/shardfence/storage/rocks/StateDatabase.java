@@ -1,0 +1,198 @@
+package io.shardfence.storage.rocks;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StoreSnapshot;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Range;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.Status;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB database of a state store, and its configuration. See journal/leveled-state-store.md. */
+final class StateDatabase {
+    static final int LEVEL0_COMPACTION_FILE_COUNT = 4;
+
+    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int COMPACTION_THREAD_COUNT = 2;
+    private static final int MAX_FILES_PER_COMPACTION = 5;
+    private static final long RATE_REFILL_PERIOD_US = 10_000;
+    private static final long INITIAL_BYTES_PER_SECOND = 64 << 20;
+    private static final long TRUNCATION_STEP_BYTES = 4 << 20;
+    private static final double MAX_TRASH_RATIO = 1000;
+
+    final Path directory;
+    final StoreSizes sizes;
+    final RocksInstance instance;
+    final RateLimiter rateLimiter;
+    final SstFileManager fileManager;
+    final EnvOptions exportOptions;
+    final WriteOptions writeOptions;
+    final RocksDB rocks;
+
+    StateDatabase(
+            Path directory,
+            StoreSizes sizes,
+            boolean partitionsTables,
+            RocksInstance instance,
+            AbstractEventListener listener) {
+        this.directory = directory;
+        this.sizes = sizes;
+        this.instance = instance;
+        rateLimiter = instance.registerResource(new RateLimiter(INITIAL_BYTES_PER_SECOND, RATE_REFILL_PERIOD_US));
+        try {
+            fileManager = instance.registerResource(new SstFileManager(
+                    Env.getDefault(), null, INITIAL_BYTES_PER_SECOND, MAX_TRASH_RATIO, TRUNCATION_STEP_BYTES));
+        } catch (RocksDBException e) {
+            throw instance.createError("open", e);
+        }
+        boolean directWrites = supportsDirectWrites(directory);
+        exportOptions = instance.registerResource(new EnvOptions())
+                .setUseDirectWrites(directWrites)
+                .setBytesPerSync(1 << 20);
+        writeOptions = instance.registerResource(new WriteOptions()).setDisableWAL(true);
+        configureCompaction(instance.getOptions());
+        configureTables(instance.getOptions());
+        if (partitionsTables) {
+            instance.getOptions()
+                    .setSstPartitionerFactory(instance.registerResource(
+                            new SstPartitionerFixedPrefixFactory(StoreSnapshot.TABLE_PREFIX_BYTES)));
+        }
+        instance.getOptions()
+                // The writer switches memtables at half of this size.
+                .setWriteBufferSize(2 * sizes.getMemtableBytes())
+                .setArenaBlockSize(256 << 10)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(0.01)
+                .setMaxOpenFiles(sizes.getOpenFileCount())
+                .setSkipStatsUpdateOnDbOpen(true)
+                .setMaxManifestFileSize(sizes.getTableFileBytes())
+                .setUseDirectIoForFlushAndCompaction(directWrites)
+                .setRateLimiter(rateLimiter)
+                .setSstFileManager(fileManager)
+                // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
+                .setParanoidChecks(false)
+                .setListeners(List.of(instance.registerResource(listener)));
+        rocks = instance.openDatabase();
+    }
+
+    /**
+     * Returns the options that RocksJava has no setter for. By default RocksDB rewrites each ingested file, only to reset
+     * its sequence numbers, as soon as any snapshot is released.
+     */
+    static ColumnFamilyOptions createBaseOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("bottommost_file_compaction_delay", Integer.toUnsignedString(-1));
+        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
+    }
+
+    static boolean isDiskFull(@Nullable Status status) {
+        return status != null && status.getSubCode() == Status.SubCode.NoSpace;
+    }
+
+    static boolean isCorruption(@Nullable Status status) {
+        return status != null && status.getCode() == Status.Code.Corruption;
+    }
+
+    /** Returns the compressed size of {@code range} in the table files, including deleted and overwritten rows. */
+    long estimateTableBytes(KeyRange range) {
+        try (Slice start = new Slice(range.start());
+                Slice end = new Slice(range.end())) {
+            return rocks.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
+    }
+
+    /** Returns the range from the first key to the last key of an external table file. */
+    KeyRange readTableRange(Path path) {
+        try (SstFileReader reader = new SstFileReader(instance.getOptions());
+                ReadOptions options = new ReadOptions().setFillCache(false)) {
+            reader.open(path.toString());
+            try (SstFileReaderIterator iterator = reader.newIterator(options)) {
+                iterator.seekToFirst();
+                iterator.status();
+                byte[] firstKey = iterator.key();
+                iterator.seekToLast();
+                iterator.status();
+                return KeyRange.createClosed(firstKey, iterator.key());
+            }
+        } catch (RocksDBException e) {
+            throw instance.createError("ingest " + path + " into", e);
+        }
+    }
+
+    private void configureCompaction(Options options) {
+        options.setLevelCompactionDynamicLevelBytes(true)
+                .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
+                .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILE_COUNT * sizes.getMemtableBytes())
+                .setTargetFileSizeBase(sizes.getTableFileBytes())
+                .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes());
+        setThreadCounts(options);
+    }
+
+    /** With {@code max_background_jobs}, one in four threads flushes, and a second compaction waits for a stall. */
+    @SuppressWarnings("deprecation")
+    private static void setThreadCounts(Options options) {
+        options.setMaxBackgroundFlushes(1).setMaxBackgroundCompactions(COMPACTION_THREAD_COUNT);
+    }
+
+    private void configureTables(Options options) {
+        options.setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBottommostCompressionOptions(instance.registerResource(new CompressionOptions())
+                        .setLevel(1)
+                        .setEnabled(true))
+                // Nearly every read finds its row, so filters in the last level would cost memory and a read each.
+                .setOptimizeFiltersForHits(true)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockSize(BLOCK_BYTES)
+                        .setBlockCache(instance.registerResource(new LRUCache(sizes.getCacheBytes(), 3, false, 0.5)))
+                        .setFilterPolicy(instance.registerResource(new BloomFilter(10)))
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPinTopLevelIndexAndFilter(true));
+    }
+
+    /** Direct writes cost a tenth of the CPU time, and leave no dirty pages in front of the log's fsync. */
+    private static boolean supportsDirectWrites(Path directory) {
+        try {
+            FileChannel.open(
+                            directory.resolve("direct-io-probe"),
+                            StandardOpenOption.CREATE,
+                            StandardOpenOption.WRITE,
+                            StandardOpenOption.DELETE_ON_CLOSE,
+                            ExtendedOpenOption.DIRECT)
+                    .close();
+            return true;
+        } catch (IOException | UnsupportedOperationException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.shardfence.storage.rocks;
+
+/**
+ * Divides the memory budget, and scales the files to the disk, so that the space that compaction needs is a small share
+ * of a disk of any size. See journal/leveled-state-store.md.
+ */
+record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
+    private static final long MIB = 1 << 20;
+
+    /** What a table reader holds outside the block cache. */
+    private static final long OPEN_FILE_BYTES = 8 << 10;
+
+    private static final int MAX_OPEN_FILE_COUNT = 16_384;
+
+    /** Committed batches that wait for the writer. */
+    long getOverlayBytes() {
+        return Math.min(memoryBudgetBytes / 16, 64 * MIB);
+    }
+
+    /** One memtable fills while another is flushed. */
+    long getMemtableBytes() {
+        return Math.max(MIB, Math.min(Math.min(memoryBudgetBytes / 8, diskCapacityBytes / 512), 128 * MIB));
+    }
+
+    int getOpenFileCount() {
+        return (int) Math.min(memoryBudgetBytes / 32 / OPEN_FILE_BYTES, MAX_OPEN_FILE_COUNT);
+    }
+
+    /** The block cache holds the indexes and filters too. */
+    long getCacheBytes() {
+        return memoryBudgetBytes - getOverlayBytes() - 2 * getMemtableBytes() - getOpenFileCount() * OPEN_FILE_BYTES;
+    }
+
+    /** Half of a full chunk: reclaiming a chunk rewrites the file at each of its ends. */
+    long getTableFileBytes() {
+        return Math.max(MIB, Math.min(diskCapacityBytes / 512, 32 * MIB));
+    }
+
+    /** The free space that flushes, compactions and the log need, so that deletions still work. */
+    long getReserveBytes(long liveTableBytes) {
+        return Math.min(diskCapacityBytes / 20, 1024 * MIB + liveTableBytes / 100);
+    }
+}

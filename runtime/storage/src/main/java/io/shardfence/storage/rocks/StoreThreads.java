@@ -1,0 +1,156 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.storage.StorageException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** The background threads of a state store. A task that fails stops the logic, and no later task runs. */
+final class StoreThreads {
+    /** Enough reads in flight to keep a solid-state disk busy. */
+    private static final int READER_THREAD_COUNT = 16;
+
+    private static final int PAGE_THREAD_COUNT = 2;
+    private static final int EXPORT_THREAD_COUNT = 2;
+    private static final long IDLE_TIMEOUT_S = 30;
+    private static final long FAILURE_POLL_INTERVAL_MS = 100;
+
+    /** Runs tasks in order, and is the only thread that writes to the database. */
+    final Pool writer = new Pool("write", 1);
+
+    final Pool readers = new Pool("read", READER_THREAD_COUNT);
+    final Pool pageReaders = new Pool("page", PAGE_THREAD_COUNT);
+    final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT);
+    final Pool reclaimer = new Pool("reclaim", 1);
+    final Pool monitor = new Pool("monitor", 1);
+
+    private final RocksInstance instance;
+    private final Executor logicExecutor;
+    private volatile @Nullable StorageException failure;
+    private volatile boolean closed;
+
+    StoreThreads(RocksInstance instance, Executor logicExecutor) {
+        this.instance = instance;
+        this.logicExecutor = logicExecutor;
+    }
+
+    void runOnLogicThread(Runnable task) {
+        logicExecutor.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+
+    void reportFailure(Throwable cause) {
+        StorageException error = cause instanceof RocksDBException e
+                ? instance.createError("access", e)
+                : StorageException.forFailure("the state store failed", cause);
+        if (failure == null && !closed) {
+            failure = error;
+            runOnLogicThread(() -> {
+                throw error;
+            });
+        }
+    }
+
+    /** Throws instead of waiting for ever for a task that will not run. */
+    <T> T awaitResult(Future<T> future) {
+        while (true) {
+            try {
+                return future.get(FAILURE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                checkRunning();
+            } catch (ExecutionException | InterruptedException e) {
+                throw new IllegalStateException("the wait for a task of the state store ended", e);
+            }
+        }
+    }
+
+    void sleep(long durationMs) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(durationMs));
+        checkRunning();
+    }
+
+    void checkRunning() {
+        StorageException error = failure;
+        if (closed) {
+            throw new IllegalStateException("the state store is closed");
+        } else if (error != null) {
+            throw error;
+        }
+    }
+
+    /** Discards the queued tasks, runs {@code cancellation}, and waits for the running tasks. */
+    void close(Runnable cancellation) {
+        closed = true;
+        List<Pool> pools = List.of(writer, readers, pageReaders, exporters, reclaimer, monitor);
+        pools.forEach(pool -> pool.executor.shutdownNow());
+        cancellation.run();
+        try {
+            for (Pool pool : pools) {
+                // Native code would crash on a closed database, so there is no timeout.
+                pool.executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("interrupted while closing the state store", e);
+        }
+    }
+
+    interface Task {
+        void run() throws RocksDBException, IOException;
+    }
+
+    final class Pool {
+        private final ThreadPoolExecutor executor;
+
+        private Pool(String name, int threadCount) {
+            ThreadFactory factory = task -> {
+                Thread thread = new Thread(task, "shardfence-state-" + name);
+                thread.setDaemon(true);
+                return thread;
+            };
+            executor = new ThreadPoolExecutor(
+                    threadCount,
+                    threadCount,
+                    IDLE_TIMEOUT_S,
+                    TimeUnit.SECONDS,
+                    new LinkedBlockingQueue<>(),
+                    factory,
+                    new ThreadPoolExecutor.DiscardPolicy());
+            executor.allowCoreThreadTimeOut(true);
+        }
+
+        void submit(Task task) {
+            executor.execute(() -> {
+                try {
+                    if (failure == null && !closed) {
+                        task.run();
+                    }
+                } catch (Throwable e) {
+                    reportFailure(e);
+                }
+            });
+        }
+
+        void schedule(long delayMs, Task task) {
+            CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> submit(task));
+        }
+
+        int getQueuedTaskCount() {
+            return executor.getQueue().size();
+        }
+    }
+}

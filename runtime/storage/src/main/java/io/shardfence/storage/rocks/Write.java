@@ -1,0 +1,33 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.util.Arrays;
+import net.openhft.hashing.LongHashFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A write that the database may not have yet. */
+sealed interface Write permits Write.Point, Write.RangeDeletion, Ingestion {
+    /** Orders the writes of a process. It is unrelated to RocksDB's sequence numbers. */
+    long index();
+
+    /** Its order and equality are those of its key, so it is its own hash map key. A deletion has no value. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Point(long index, byte[] key, byte @Nullable [] value) implements Write, Comparable<Point> {
+        @Override
+        public int compareTo(Point other) {
+            return Arrays.compareUnsigned(key, other.key);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Point point && Arrays.equals(key, point.key);
+        }
+
+        @Override
+        public int hashCode() {
+            return (int) LongHashFunction.xx3().hashBytes(key);
+        }
+    }
+
+    record RangeDeletion(long index, KeyRange range) implements Write {}
+}

@@ -1,0 +1,40 @@
+package io.shardfence.storage.rocks;
+
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** Opens stores that take their disk for a small one, so that a few MiB make several files and levels. */
+public final class SmallStores {
+    static final long CAPACITY_BYTES = 64 << 20;
+    static final long MEMORY_BUDGET_BYTES = 8 << 20;
+
+    private static final long RECLAIM_INTERVAL_MS = 10;
+
+    private SmallStores() {}
+
+    /** The disk seems to stay empty. */
+    public static RocksStateStore open(Path dataDirectory, Executor logicExecutor) {
+        return open(dataDirectory, logicExecutor, () -> CAPACITY_BYTES);
+    }
+
+    static RocksStateStore open(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
+        DiskSpace diskSpace = new DiskSpace() {
+            @Override
+            public long getCapacityBytes() {
+                return CAPACITY_BYTES;
+            }
+
+            @Override
+            public long getFreeBytes() {
+                return freeBytes.getAsLong();
+            }
+        };
+        return new RocksStateStore(
+                dataDirectory.resolve("state"),
+                new StateStoreOptions(MEMORY_BUDGET_BYTES, true),
+                logicExecutor,
+                diskSpace,
+                RECLAIM_INTERVAL_MS);
+    }
+}

@@ -1,0 +1,120 @@
+package io.shardfence.fakes;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StorePage;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableExport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of a {@link FakeStateStore}. Its calls complete after a seeded delay, in any order. */
+final class FakeSnapshot implements StoreSnapshot {
+    private final FakeStateStore store;
+    private final KeyRange range;
+    private final StateImage image;
+    private boolean closed;
+
+    FakeSnapshot(FakeStateStore store, KeyRange range, StateImage image) {
+        this.store = store;
+        this.range = range;
+        this.image = image;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        checkRanges(List.of(KeyRange.createClosed(key, key)));
+        return image.get(key);
+    }
+
+    @Override
+    public void scan(byte[] start, byte[] end, Visitor visitor) {
+        checkRanges(List.of(new KeyRange(start, end)));
+        image.scan(start, end, visitor);
+    }
+
+    @Override
+    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        long[] byteCount = {0};
+        byte[] nextKey = visitRows(ranges, (key, value) -> {
+            boolean fits = keys.size() < maxRowCount && byteCount[0] < maxBytes;
+            byteCount[0] += key.length + value.length;
+            return fits && keys.add(key) && values.add(value);
+        });
+        scheduleCompletion(ranges, () -> onPage.accept(new StorePage(keys, values, nextKey)));
+    }
+
+    @Override
+    public void exportTable(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            Consumer<TableExport> onExport) {
+        StateImage[] table = {StateImage.EMPTY};
+        byte[] nextKey = visitRows(ranges, (key, value) -> {
+            byte[] newKey = StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix);
+            if (!table[0].entries().isEmpty()) {
+                byte[] lastKey = table[0].entries().lastKey();
+                if (StoreSnapshot.isExportComplete(table[0].byteCount(), maxBytes, lastKey, newKey)) {
+                    return false;
+                } else if (Arrays.compareUnsigned(lastKey, newKey) >= 0) {
+                    throw new IllegalArgumentException("the exported keys of " + ranges + " do not ascend");
+                }
+            }
+            table[0] = table[0].put(newKey, value);
+            return true;
+        });
+        scheduleCompletion(ranges, () -> onExport.accept(writeTable(table[0], nextKey)));
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            store.releaseSnapshot();
+        }
+    }
+
+    private TableExport writeTable(StateImage table, byte @Nullable [] nextKey) {
+        ByteString bytes = table.encodeTable();
+        if (!store.getTableFiles().hasSpace(bytes.size())) {
+            return TableExport.NO_SPACE;
+        }
+        return table.entries().isEmpty()
+                ? TableExport.NO_ROWS
+                : new TableExport(store.getTableFiles().addFile(bytes), table.byteCount(), nextKey, false);
+    }
+
+    /** Returns the key that {@code visitor} refused, or null if it took all. */
+    private byte @Nullable [] visitRows(List<KeyRange> ranges, Visitor visitor) {
+        checkRanges(ranges);
+        List<byte[]> refusedKeys = new ArrayList<>();
+        for (int index = 0; index < ranges.size() && refusedKeys.isEmpty(); index++) {
+            image.scan(
+                    ranges.get(index).start(),
+                    ranges.get(index).end(),
+                    (key, value) -> visitor.visit(key, value) || !refusedKeys.add(key));
+        }
+        return refusedKeys.isEmpty() ? null : refusedKeys.get(0);
+    }
+
+    private void scheduleCompletion(List<KeyRange> ranges, Runnable completion) {
+        store.scheduleRead(ranges, () -> {
+            if (!closed) {
+                completion.run();
+            }
+        });
+    }
+
+    private void checkRanges(List<KeyRange> ranges) {
+        if (closed || !ranges.stream().allMatch(range::encloses)) {
+            throw new IllegalStateException("the snapshot of " + range + " is closed, or does not enclose " + ranges);
+        }
+    }
+}
