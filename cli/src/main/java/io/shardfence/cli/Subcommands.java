@@ -30,6 +30,7 @@ final class Subcommands {
         CLASS_NAMES.put("balancer", "io.shardfence.cli.balancer.BalancerCommand");
         CLASS_NAMES.put("rules", "io.shardfence.cli.balancer.RulesCommand");
         CLASS_NAMES.put("status", "io.shardfence.cli.query.StatusCommand");
+        CLASS_NAMES.put("health", "io.shardfence.cli.query.HealthCommand");
         CLASS_NAMES.put("jobs", "io.shardfence.cli.job.JobsCommand");
         CLASS_NAMES.put("moves", "io.shardfence.cli.query.MovesCommand");
         CLASS_NAMES.put("history", "io.shardfence.cli.query.HistoryCommand");

@@ -1,5 +1,6 @@
 package io.shardfence.cli.membership;
 
+import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
@@ -20,9 +21,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-        description = "List, add, replace or remove nodes while the cluster runs.",
+        description = "List, check, add, replace or remove nodes while the cluster runs.",
         subcommands = {
             NodeCommand.ListNodes.class,
+            CanRestartCommand.class,
             NodeCommand.AddNode.class,
             NodeCommand.ReplaceNode.class,
             NodeCommand.RemoveNode.class

@@ -2,6 +2,7 @@ package io.shardfence.cli.membership;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.query.WaitingGroups;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;

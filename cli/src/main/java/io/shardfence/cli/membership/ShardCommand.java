@@ -26,7 +26,7 @@ public final class ShardCommand extends CommandGroup {
         @Override
         protected int runCommand(AdminClient admin) {
             List<ShardSummary> shards = admin.getShards().getShardsList();
-            Table table = new Table("SHARD", "STATUS", "CHUNKS", "SIZE", "MOVES", "LEADER", "LIVE", "REPLICAS");
+            Table table = new Table("SHARD", "STATUS", "CHUNKS", "SIZE", "MOVES", "LEADER", "USABLE", "REPLICAS", "PROBLEM");
             for (ShardSummary shard : shards) {
                 table.addRow(
                         shard.getShard(),
@@ -36,7 +36,8 @@ public final class ShardCommand extends CommandGroup {
                         shard.getMovesInFlight(),
                         shard.getLeader(),
                         shard.getLiveReplicaCount(),
-                        String.join(",", shard.getReplicasList()));
+                        String.join(",", shard.getReplicasList()),
+                        shard.getProblem());
             }
             printResult(Map.of("shards", shards), table::toString);
             return ExitCodes.OK;

@@ -3,7 +3,6 @@ package io.shardfence.cli.query;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
-import io.shardfence.cli.membership.WaitingGroups;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
@@ -22,7 +21,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 
-@Command(description = "Show the leader, holds, moves, jobs and any group that waits for recovery.")
+@Command(description = "Show unavailable groups and unusable replicas, the leader, holds, moves and jobs.")
 public final class StatusCommand extends ClusterCommand {
     /** After each such interval without a leader, ask the coordinators whether their group waits for recovery. */
     private static final Duration DIAGNOSIS_INTERVAL = Duration.ofSeconds(5);
@@ -73,8 +72,20 @@ public final class StatusCommand extends ClusterCommand {
                 + (listedNames.size() < names.size() ? ", ..." : "");
     }
 
+    private static String describeHealth(StatusReply status) {
+        if (status.getProblemCount() == 0) {
+            return "every replica is usable";
+        }
+        String summary = status.getUnavailableShardCount() > 0
+                ? "unavailable: " + status.getUnavailableShardCount() + " of " + status.getShardCount()
+                        + " shards cannot acknowledge a write"
+                : "degraded: unusable replicas in " + Text.formatCount(status.getProblemCount(), "group");
+        return summary + ProblemText.describeProblems(status.getProblemsList(), status.getProblemCount());
+    }
+
     private String describeStatus(StatusReply status) {
         StringJoiner text = new StringJoiner("\n")
+                .add("Health:   " + describeHealth(status))
                 .add("Leader:   " + Text.escapeUnprintable(status.getLeader()) + ", term " + status.getTerm())
                 .add("Nodes:    " + describeDownNodes(status.getDownNodesList()))
                 .add("Map:      version " + status.getMapVersion() + ", " + status.getChunkCount() + " chunks, "

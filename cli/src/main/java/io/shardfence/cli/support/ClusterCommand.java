@@ -42,6 +42,10 @@ public abstract class ClusterCommand extends CliCommand {
         return timeout == null ? AdminClient.DEFAULT_TIMEOUT : timeout;
     }
 
+    protected final boolean hasTimeoutOption() {
+        return timeout != null;
+    }
+
     /** Returns the timeout of a last request, after which the process must exit within {@code --timeout} of its start. */
     protected final Duration getRemainingTimeout() {
         return ProcessDeadline.getRemainingTimeout(getTimeout(), ProcessDeadline.getElapsedTime());

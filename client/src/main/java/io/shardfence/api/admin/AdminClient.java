@@ -1,5 +1,8 @@
 package io.shardfence.api.admin;
 
+import io.shardfence.protocol.wire.CanRestartQuery;
+import io.shardfence.protocol.wire.CheckReply;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -192,6 +195,18 @@ public final class AdminClient implements AutoCloseable {
 
     public StatusReply getStatus() {
         return runQuery(createStatusRequest()).getStatus();
+    }
+
+    /** Probes every group. The reply is ok only if every shard serves and has a usable spare replica. */
+    public CheckReply checkHealth() {
+        return runQuery(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance()))
+                .getClusterHealth();
+    }
+
+    /** Probes every group. The reply is ok only if each keeps a usable quorum without {@code node}. */
+    public CheckReply checkRestart(String node) {
+        return runQuery(AdminRequest.newBuilder().setCanRestart(CanRestartQuery.newBuilder().setNode(node)))
+                .getCanRestart();
     }
 
     public ShardsReply getShards() {

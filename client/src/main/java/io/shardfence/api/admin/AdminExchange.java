@@ -20,7 +20,8 @@ record AdminExchange(AdminRequest request) implements Exchange<AdminReply> {
     @Override
     public AdminReply decodeReply(int httpStatus, byte[] body) {
         AdminReply reply = AdminRoutes.decodeReply(request, body);
-        boolean needsOutcome = httpStatus != 200 || reply.hasCommand();
+        boolean isFailedCheck = httpStatus == 409 && (reply.hasClusterHealth() || reply.hasCanRestart());
+        boolean needsOutcome = (httpStatus != 200 && !isFailedCheck) || reply.hasCommand();
         if (needsOutcome && Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_UNSPECIFIED) {
             throw new InvalidInputException("the response with HTTP status " + httpStatus + " has no outcome");
         }

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator;
 
+import io.shardfence.coordinator.monitor.HealthProber;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.leader.LeaderContext;
@@ -47,6 +48,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             ClusterSpec spec,
             ShardReports reports,
             NodeLiveness liveness,
+            HealthProber prober,
             RequestRouter router,
             Consumer<Topology> topologyListener) {}
 
@@ -129,7 +131,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         if (state != null) {
             LOG.info("leading the coordinator group: term={} map_version={}", term, state.getMapVersion());
             leader = new Leader(
-                    new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()));
+                    new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()), host.prober());
             leader.start();
         } else if (initializationTerm != term) {
             CoordinatorAction initialize =

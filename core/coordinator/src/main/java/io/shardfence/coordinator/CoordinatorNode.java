@@ -1,5 +1,6 @@
 package io.shardfence.coordinator;
 
+import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;
@@ -44,6 +45,7 @@ public final class CoordinatorNode implements Endpoint {
     private final boolean bootstrap;
     private final ShardReports reports;
     private final NodeLiveness liveness;
+    private final HealthProber prober;
     private final TopologyRelay relay;
     private final RequestRouter router;
     private final RaftHost raftHost;
@@ -70,9 +72,10 @@ public final class CoordinatorNode implements Endpoint {
         reports = new ShardReports(env.scheduler());
         relay = new TopologyRelay(env.network());
         liveness = new NodeLiveness(env.scheduler());
+        prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
         router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology);
         CoordinatorMachine.Host host =
-                new CoordinatorMachine.Host(env, rules, spec, reports, liveness, router, this::setTopology);
+                new CoordinatorMachine.Host(env, rules, spec, reports, liveness, prober, router, this::setTopology);
         raftHost = new RaftHost(
                 env,
                 logStore,
@@ -138,6 +141,7 @@ public final class CoordinatorNode implements Endpoint {
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> onReport(peer, message.getShardReport());
             case SERVER_HEARTBEAT -> onHeartbeat(peer, message.getServerHeartbeat(), false);
+            case HEALTH_PROBE_REPLY -> prober.onReply(message.getHealthProbeReply().getRoundId(), message.getHealthProbeReply().getHealth());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }
@@ -148,6 +152,7 @@ public final class CoordinatorNode implements Endpoint {
         raftHost.onDisconnect(peer);
         if (peer > 0 && !links.isRelayed(peer)) {
             reports.onDisconnect(peer);
+            liveness.onDisconnect(peer);
             Leader leader = getLeader();
             if (leader != null) {
                 leader.onDisconnect(peer);
@@ -197,6 +202,7 @@ public final class CoordinatorNode implements Endpoint {
         if (leader != null) {
             leader.onTick();
         }
+        prober.onTick();
         router.dispatchAll();
     }
 

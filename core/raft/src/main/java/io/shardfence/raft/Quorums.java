@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.Groups;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -10,7 +11,7 @@ final class Quorums {
     private Quorums() {}
 
     static int getSize(List<Integer> voters) {
-        return voters.size() / 2 + 1;
+        return Groups.getQuorumSize(voters.size());
     }
 
     static boolean hasQuorum(List<Integer> voters, IntPredicate agrees) {

@@ -180,12 +180,6 @@ public final class RaftHost {
                 && leader.transfer.startToBestVoter(voter -> voter == node);
     }
 
-    /** Returns whether the replica of {@code group} was never bootstrapped and has learned nothing from a peer. */
-    public boolean isBlank(int group) {
-        RaftGroup replica = host.groups.get(group);
-        return replica == null || replica.isBlank();
-    }
-
     /** Lets every waiting replica go on without its missing peers. If its disk is old, this can lose committed entries. */
     public void trustDisks() {
         copyGroups().forEach(group -> group.recovery.trustDisk());

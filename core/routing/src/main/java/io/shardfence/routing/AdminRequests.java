@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
@@ -27,6 +28,9 @@ final class AdminRequests {
     private static final long MAX_HEDGE_BACKOFF_MS = 1_000;
     /** A step-down has no command id, so each hedge could cause another election. */
     private static final long STEP_DOWN_HEDGE_DELAY_MS = 3_000;
+
+    /** A hedge would double the work of a query that takes long anyway. */
+    private static final long SLOW_QUERY_HEDGE_DELAY_MS = 1_500;
 
     private final Environment env;
     private final PeerHealth health;
@@ -137,7 +141,7 @@ final class AdminRequests {
             Outcome outcome = Outcomes.getOutcome(reply);
             if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
                 // A command's latency includes its drain, and a hedged call's includes a failover.
-                if (!request.hasCommand() || hedgeCount == 0) {
+                if (!isSlowQuery() && (!request.hasCommand() || hedgeCount == 0)) {
                     latency.addSample(
                             Math.min(MAX_HEDGE_BACKOFF_MS, env.scheduler().getNowMs() - attempt.sentMs()));
                 }
@@ -168,7 +172,14 @@ final class AdminRequests {
             if (request.hasStepDown()) {
                 return STEP_DOWN_HEDGE_DELAY_MS;
             }
+            if (isSlowQuery()) {
+                return SLOW_QUERY_HEDGE_DELAY_MS;
+            }
             return latency.getTimeoutMs() + Math.min(MAX_HEDGE_BACKOFF_MS, hedgeCount * MIN_HEDGE_DELAY_MS / 2);
+        }
+
+        private boolean isSlowQuery() {
+            return Queries.isLarge(request) || Queries.isCheck(request);
         }
 
         /** Prefers the leader, which saves the forwarding, unless it was just tried or any replica can answer. */

@@ -31,6 +31,8 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/plan", "plan.reshard", "range", "to"),
             createRoute("POST", "/v1/plan", "plan.drain", "shard"),
             createRoute("GET", "/v1/status", "status"),
+            createRoute("GET", "/v1/health", "cluster_health"),
+            createRoute("GET", "/v1/nodes/{node}/can-restart", "can_restart"),
             createRoute("GET", "/v1/shards", "shards"),
             createRoute("GET", "/v1/jobs", "jobs"),
             createRoute("GET", "/v1/jobs/{job}", "job"),

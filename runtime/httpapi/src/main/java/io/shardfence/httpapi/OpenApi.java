@@ -1,5 +1,6 @@
 package io.shardfence.httpapi;
 
+import io.shardfence.protocol.wire.CheckReply;
 import static io.shardfence.httpapi.JsonSchemas.createObject;
 
 import com.google.protobuf.Descriptors.Descriptor;
@@ -128,7 +129,7 @@ public final class OpenApi {
 
     private Map<String, Object> describeResponses(Descriptor reply) {
         List<Map<String, Object>> failures = new ArrayList<>(List.of(schemas.referToReply(ErrorReply.getDescriptor())));
-        if (reply.equals(CommandReply.getDescriptor())) {
+        if (reply.equals(CommandReply.getDescriptor()) || reply.equals(CheckReply.getDescriptor())) {
             failures.add(schemas.referToReply(reply));
         }
         return createObject(

@@ -9,6 +9,9 @@ public interface AdminCall {
 
     boolean isAnswered();
 
+    /** Answers with the result of {@code task}, whose steps yield to all other work and end with this leader's term. */
+    void answerInSteps(QueryTask task);
+
     /** Sends the answer, unless one was sent before. */
     void reply(AdminReply.Builder reply);
 }

@@ -1,5 +1,9 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.monitor.HealthProber;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.Queries;
+import java.util.function.Supplier;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
 import io.shardfence.protocol.env.DeferredTask;
@@ -24,13 +28,14 @@ public final class Leader implements StateListener {
     private final TopologyPublisher topologyPublisher;
     private final CommandHandler commands;
     private final StopGrace stopGrace;
+    private final HealthQueries health;
     private final QueryHandler queries;
     private final DeferredTask advanceTask;
     private boolean balancerDue;
     private boolean closed;
 
     /** The replica must have applied an entry of the term, so that its state includes every earlier decision. */
-    public Leader(LeaderContext context) {
+    public Leader(LeaderContext context, HealthProber prober) {
         this.context = context;
         proposer = new Proposer(context);
         directives = new DirectiveSender(context);
@@ -47,8 +52,9 @@ public final class Leader implements StateListener {
         commands = new CommandHandler(context, proposer, directives, moves);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
         JobQueries jobQueries = new JobQueries(context, jobs);
+        health = new HealthQueries(context, prober);
         queries = new QueryHandler(
-                context, new StatusQueries(context, moves, directives, balancer, jobQueries), jobQueries);
+                context, new StatusQueries(context, health, moves, directives, balancer, jobQueries), jobQueries);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobsAndBalancer);
     }
 
@@ -79,9 +85,19 @@ public final class Leader implements StateListener {
         if (call.getRequest().hasCommand()) {
             return stopGrace.submitCall(call);
         }
+        AdminRequest request = call.getRequest();
+        if (Queries.isCheck(request)) {
+            return health.prober()
+                    .submitCheck(probed -> answerQuery(call, () -> () -> health.answerCheck(request, probed)));
+        }
+        answerQuery(call, () -> queries.createTask(request));
+        return true;
+    }
+
+    private void answerQuery(AdminCall call, Supplier<QueryTask> task) {
         context.rules()
                 .answerQuery(
-                        () -> call.reply(queries.answerQuery(call.getRequest())),
+                        () -> call.answerInSteps(task.get()),
                         answer -> context.replica().confirmRead(confirmed -> {
                             // An unconfirmed read means that the leadership has ended, and the router then offers the
                             // call again.
@@ -89,7 +105,6 @@ public final class Leader implements StateListener {
                                 answer.run();
                             }
                         }));
-        return true;
     }
 
     /** Logs a step-down for the audit. The handover waits until the successor has the entry. */

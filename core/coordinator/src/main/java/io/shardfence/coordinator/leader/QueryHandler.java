@@ -19,32 +19,37 @@ import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.TimelineReply;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.Optional;
 
 /** Answers queries from the applied state, once a quorum has confirmed that it is current. */
 record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
-    /** A page is built within one turn, so it must not delay a stop for long. */
     private static final int MAX_PAGE_SIZE = 10_000;
 
-    AdminReply.Builder answerQuery(AdminRequest request) {
+    /** Each audit or job record costs a read of the store, while thousands of changes share one. */
+    private static final int RECORDS_PER_STEP = 64;
+
+    private static final int CHANGES_PER_STEP = 1_024;
+
+    QueryTask createTask(AdminRequest request) {
         ClusterState state = context.state();
         AdminReply.Builder reply = AdminReply.newBuilder();
         return switch (request.getKindCase()) {
-            case STATUS -> reply.setStatus(status.describeStatus());
-            case SHARDS -> reply.setShards(status.describeShards());
-            case MOVES -> reply.setMoves(status.describeMoves());
-            case JOB -> findJob(request.getJob().getJob());
-            case JOBS -> reply.setJobs(listJobs(request.getJobs()));
-            case PLAN -> jobs.planJob(request.getPlan());
-            case HISTORY -> reply.setHistory(listHistory(request.getHistory()));
-            case MAP -> reply.setMap(listChunks(request.getMap()));
-            case OUTCOME -> findOutcome(request.getOutcome().getId());
-            case AUDIT -> reply.setAudit(listCommands(request.getAudit()));
-            case RULES -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
-            case TIMELINE -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
-            case COMMAND, STEP_DOWN, ROUTE_PAGE, TOPOLOGY, KIND_NOT_SET ->
-                throw new IllegalArgumentException(request.getKindCase() + " is not a query for the leader");
+            case STATUS -> () -> reply.setStatus(status.describeStatus());
+            case SHARDS -> () -> reply.setShards(status.describeShards());
+            case MOVES -> status.listMoves(request.getMoves());
+            case JOB -> () -> findJob(request.getJob().getJob());
+            case JOBS -> listRecords(request.getJobs(), this::listJobs);
+            case PLAN -> () -> jobs.planJob(request.getPlan());
+            case HISTORY -> listHistory(request.getHistory());
+            case MAP -> () -> reply.setMap(listChunks(request.getMap()));
+            case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
+            case AUDIT -> listRecords(request.getAudit(), this::listCommands);
+            case RULES -> () -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
+            case TIMELINE -> () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
+            case COMMAND, STEP_DOWN, ROUTE_PAGE, TOPOLOGY, CLUSTER_HEALTH, CAN_RESTART, KIND_NOT_SET ->
+                throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
         };
     }
 
@@ -62,25 +67,32 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
                 : AdminReply.newBuilder().setCommand(context.state().commands.createReply(record, true));
     }
 
-    private JobsReply listJobs(PageQuery query) {
-        List<Job> page = context.state().jobs.listJobs(getFirstIndex(query), getPageSize(query.getLimit()));
-        JobsReply.Builder reply = JobsReply.newBuilder()
-                .addAllJobs(page.stream().map(jobs::describeJob).toList());
-        findNextCursor(query, page.size(), context.state().jobs.getCount()).ifPresent(reply::setNext);
-        return reply.build();
+    private static QueryTask listRecords(PageQuery query, BiFunction<String, Integer, AdminReply.Builder> partReader) {
+        return new PageBuilder(query.getCursor(), getPageSize(query.getLimit()), RECORDS_PER_STEP, partReader);
     }
 
-    private AuditReply listCommands(PageQuery query) {
-        List<AuditRecord> page =
-                context.state().commands.listRecords(getFirstIndex(query), getPageSize(query.getLimit()));
-        AuditReply.Builder reply = AuditReply.newBuilder().addAllCommands(page);
-        findNextCursor(query, page.size(), context.state().commands.getCount()).ifPresent(reply::setNext);
-        return reply.build();
+    private AdminReply.Builder listJobs(String cursor, int limit) {
+        List<Job> part = context.state().jobs.listJobs(getFirstIndex(cursor), limit);
+        JobsReply.Builder reply = JobsReply.newBuilder().addAllJobs(part.stream().map(jobs::describeJob).toList());
+        findNextCursor(cursor, part.size(), context.state().jobs.getCount()).ifPresent(reply::setNext);
+        return AdminReply.newBuilder().setJobs(reply);
     }
 
-    private HistoryReply listHistory(HistoryQuery query) {
+    private AdminReply.Builder listCommands(String cursor, int limit) {
+        List<AuditRecord> part = context.state().commands.listRecords(getFirstIndex(cursor), limit);
+        AuditReply.Builder reply = AuditReply.newBuilder().addAllCommands(part);
+        findNextCursor(cursor, part.size(), context.state().commands.getCount()).ifPresent(reply::setNext);
+        return AdminReply.newBuilder().setAudit(reply);
+    }
+
+    private QueryTask listHistory(HistoryQuery query) {
         long afterVersion = Math.min(query.getAfterVersion(), context.state().getMapVersion());
-        return context.state().history.listChanges(afterVersion, query.getCursor(), getPageSize(query.getLimit()));
+        return new PageBuilder(
+                query.getCursor(),
+                getPageSize(query.getLimit()),
+                CHANGES_PER_STEP,
+                (cursor, limit) -> AdminReply.newBuilder()
+                        .setHistory(context.state().history.listChanges(afterVersion, cursor, limit)));
     }
 
     private MapReply listChunks(MapQuery query) {
@@ -100,12 +112,12 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
                 : reply.setNext(space.getFirstPosition(end)).build();
     }
 
-    private static long getFirstIndex(PageQuery query) {
-        return query.getCursor().isEmpty() ? 0 : Long.parseLong(query.getCursor());
+    private static long getFirstIndex(String cursor) {
+        return cursor.isEmpty() ? 0 : Long.parseLong(cursor);
     }
 
-    private static Optional<String> findNextCursor(PageQuery query, int pageSize, long totalCount) {
-        long nextIndex = getFirstIndex(query) + pageSize;
+    private static Optional<String> findNextCursor(String cursor, int recordCount, long totalCount) {
+        long nextIndex = getFirstIndex(cursor) + recordCount;
         return nextIndex < totalCount ? Optional.of(Long.toString(nextIndex)) : Optional.empty();
     }
 

@@ -1,5 +1,12 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.Hold;
+import java.util.Iterator;
+import java.util.List;
+import io.shardfence.protocol.wire.MovesQuery;
+import java.util.stream.Stream;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
@@ -22,18 +29,24 @@ import java.util.stream.IntStream;
 
 /** Describes the cluster, its shards and its moves, from applied state and the latest reports. */
 record StatusQueries(
-        LeaderContext context, MoveTracker moves, DirectiveSender directives, Balancer balancer, JobQueries jobs) {
+        LeaderContext context, HealthQueries health, MoveTracker moves, DirectiveSender directives, Balancer balancer, JobQueries jobs) {
     private static final int MAX_WAITING_GROUP_COUNT = 1000;
+    private static final int MAX_NAMED_SHARD_COUNT = 10;
+    private static final int MOVES_PER_STEP = 1_024;
     private static final long MIN_FOUNDER_SILENCE_MS = 5_000;
 
     StatusReply describeStatus() {
         ClusterState state = context.state();
         Topology topology = state.getTopology();
-        int servingCount = (int) IntStream.range(0, topology.getShardsCount())
-                .filter(this::isServing)
-                .count();
+        List<GroupCondition> shards = health.assessShards();
+        int servingCount = (int) shards.stream().filter(GroupCondition::isServing).count();
+        int unavailableCount = (int) shards.stream().filter(shard -> !shard.isAvailable()).count();
+        List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
+                .filter(group -> !group.isAvailable() || group.hasUnusableMember())
+                .toList();
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !balancer.hasUsefulMove();
         boolean balanced = isSettled
+                && unavailableCount == 0
                 && state.jobs.getActive().isEmpty()
                 && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
         StatusReply.Builder status = StatusReply.newBuilder()
@@ -53,6 +66,9 @@ record StatusQueries(
                 .setChunkCount(topology.getChunkCount())
                 .setShardCount(topology.getShardsCount())
                 .setServingShardCount(servingCount)
+                .setUnavailableShardCount(unavailableCount)
+                .addAllProblems(health.describeProblems(impaired))
+                .setProblemCount(impaired.size())
                 .setClusterId(state.getClusterId());
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isAlive(node.getId()))
@@ -64,7 +80,7 @@ record StatusQueries(
             status.setIdleReason(ClusterState.ROLLBACK_REASON);
         } else if (state.restores.isUnfinished()) {
             status.setIdleReason(Restores.UNFINISHED_REASON);
-        } else if (state.getMovesInFlight() == 0) {
+        } else if (state.getMovesInFlight() == 0 || status.getHoldsCount() > 0) {
             explainIdleness(status).ifPresent(status::setIdleReason);
         }
         return status.build();
@@ -72,10 +88,11 @@ record StatusQueries(
 
     ShardsReply describeShards() {
         Topology topology = context.state().getTopology();
-        ShardsReply.Builder reply = ShardsReply.newBuilder();
+        ShardsReply.Builder reply = ShardsReply.newBuilder().setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
+        List<GroupCondition> conditions = health.assessShards();
         Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
         for (ShardInfo shard : topology.getShardsList()) {
-            reply.addShards(describeShard(shard));
+            reply.addShards(describeShard(shard, conditions.get(shard.getId())));
             shard.getReplicasList().forEach(node -> replicaCounts.addTo(node, 1));
         }
         for (NodeInfo node : topology.getNodesList()) {
@@ -89,14 +106,37 @@ record StatusQueries(
         return reply.build();
     }
 
-    MovesReply describeMoves() {
-        return MovesReply.newBuilder()
-                .addAllMoves(moves.getAll().stream()
-                        .filter(tracked -> tracked.moveId != 0)
-                        .limit(Limits.MAX_CONCURRENT_MOVES)
-                        .map(this::describeMove)
-                        .toList())
-                .build();
+    /** Lists the moves that are open now and still open when their step runs. */
+    QueryTask listMoves(MovesQuery query) {
+        Iterator<TrackedCopy> remaining = moves.getAll().stream()
+                .filter(tracked -> tracked.moveId != 0)
+                .limit(query.getLimit() == 0 ? Limits.MAX_CONCURRENT_MOVES : query.getLimit())
+                .toList()
+                .iterator();
+        MovesReply.Builder reply = MovesReply.newBuilder();
+        return () -> {
+            for (int count = 0; count < MOVES_PER_STEP && remaining.hasNext(); count++) {
+                TrackedCopy tracked = remaining.next();
+                if (tracked.moveId != 0) {
+                    reply.addMoves(describeMove(tracked));
+                }
+            }
+            return remaining.hasNext() ? null : AdminReply.newBuilder().setMoves(reply);
+        };
+    }
+
+    /** A hold stops commits at once, but snapshots are safe only after a drain. */
+    private String explainHolds(List<Hold> holds) {
+        if (holds.stream().anyMatch(Hold::getAcknowledged)) {
+            return "stopped by " + holds.size() + (holds.size() == 1 ? " hold" : " holds");
+        }
+        List<Integer> shards = context.state().holds.getBlockers(holds.get(0).getStopId()).stream()
+                .flatMap(blocker -> blocker.getShardsList().stream())
+                .distinct()
+                .sorted()
+                .limit(MAX_NAMED_SHARD_COUNT)
+                .toList();
+        return "a stop is still draining the committed moves of shards " + shards;
     }
 
     private Optional<String> explainIdleness(StatusReply.Builder status) {
@@ -104,9 +144,12 @@ record StatusQueries(
         if (blockedFormation.isPresent()) {
             return blockedFormation;
         }
+        if (status.getUnavailableShardCount() > 0) {
+            return Optional.of(status.getUnavailableShardCount() + " of " + status.getShardCount()
+                    + " shards are unavailable");
+        }
         if (status.getHoldsCount() > 0) {
-            return Optional.of(
-                    "stopped by " + status.getHoldsCount() + (status.getHoldsCount() == 1 ? " hold" : " holds"));
+            return Optional.of(explainHolds(status.getHoldsList()));
         }
         if (status.getBalanced()) {
             return Optional.of("the cluster is balanced");
@@ -115,10 +158,6 @@ record StatusQueries(
             if (job.hasWaitingFor()) {
                 return Optional.of("job " + job.getId() + " waits for " + job.getWaitingFor());
             }
-        }
-        if (status.getServingShardCount() < status.getShardCount()) {
-            return Optional.of((status.getShardCount() - status.getServingShardCount()) + " of "
-                    + status.getShardCount() + " shards do not report");
         }
         if (!context.laggingShards().isEmpty()) {
             return Optional.of("shard " + context.laggingShards().iterator().nextInt()
@@ -131,16 +170,27 @@ record StatusQueries(
     private Optional<String> explainBlockedFormation() {
         return context.state().getTopology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING)
-                .flatMap(
-                        shard -> shard.getReplicasList().stream()
-                                .filter(node -> context.liveness().getSilentMs(node) >= MIN_FOUNDER_SILENCE_MS)
-                                .map(
-                                        node -> "shard " + shard.getId() + " cannot form without " + getNodeName(node)
-                                                + "; start that server or, if it is lost, run `shardfence recover --trust-disks`, which loses nothing in a forming shard"))
+                .flatMap(shard -> explainBlockedFormation(shard).stream())
                 .findFirst();
     }
 
-    private ShardSummary describeShard(ShardInfo shard) {
+    private Optional<String> explainBlockedFormation(ShardInfo shard) {
+        List<String> silentFounders = shard.getReplicasList().stream()
+                .filter(node -> context.liveness().getSilentMs(node) >= MIN_FOUNDER_SILENCE_MS)
+                .map(this::getNodeName)
+                .toList();
+        if (silentFounders.isEmpty()) {
+            return Optional.empty();
+        }
+        boolean hasQuorum =
+                shard.getReplicasCount() - silentFounders.size() >= Groups.getQuorumSize(shard.getReplicasCount());
+        return Optional.of("shard " + shard.getId() + " cannot form without " + String.join(" and ", silentFounders)
+                + (hasQuorum
+                        ? "; start that server or, if it is lost, run `shardfence recover --trust-disks`, which loses nothing in a forming shard"
+                        : ", which must be started"));
+    }
+
+    private ShardSummary describeShard(ShardInfo shard, GroupCondition condition) {
         int id = shard.getId();
         ShardSummary.Builder summary = ShardSummary.newBuilder()
                 .setShard(id)
@@ -149,12 +199,15 @@ record StatusQueries(
                 .setByteCount(context.reports().getReport(id).getByteCount())
                 .addAllReplicas(
                         shard.getReplicasList().stream().map(this::getNodeName).toList())
-                .setLiveReplicaCount((int) shard.getReplicasList().stream()
-                        .filter(context.liveness()::isAlive)
-                        .count())
+                .setLiveReplicaCount(condition.getUsableCount())
+                .setSpareReplicaCount(condition.getSpareCount())
+                .setAvailable(condition.isAvailable())
                 .setMovesInFlight((int) directives.getCopies(id).stream()
                         .filter(tracked -> tracked.copy.holdsSlot())
                         .count());
+        if (!condition.isAvailable() || condition.hasUnusableMember()) {
+            summary.setProblem(condition.describeProblem(this::getNodeName).getReason());
+        }
         int leaderNode = context.reports().getLeaderNode(id);
         return leaderNode == 0
                 ? summary.build()
@@ -191,13 +244,7 @@ record StatusQueries(
         };
     }
 
-    private boolean isServing(int shard) {
-        return context.reports().getLeaderNode(shard) != 0
-                && context.reports().getReport(shard).getSequence() > 0;
-    }
-
     private String getNodeName(int id) {
-        NodeInfo node = context.state().membership.findNode(id);
-        return node == null ? "node " + id : node.getName();
+        return context.liveness().getNodeName(id);
     }
 }

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.monitor;
 
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -22,6 +24,10 @@ public final class NodeLiveness {
     private final Scheduler scheduler;
     private final Int2ObjectLinkedOpenHashMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
 
+    private final Int2ObjectLinkedOpenHashMap<ReceivedHealth> healthByGroup = new Int2ObjectLinkedOpenHashMap<>();
+
+    private record ReceivedHealth(GroupHealth health, long receivedMs) {}
+
     private static final class Entry {
         final NodeInfo node;
 
@@ -30,6 +36,7 @@ public final class NodeLiveness {
 
         long receivedMs;
         long silentMs;
+        boolean disconnected;
 
         Entry(NodeInfo node) {
             this.node = node;
@@ -55,6 +62,15 @@ public final class NodeLiveness {
             entry.heartbeat = heartbeat;
             entry.receivedMs = scheduler.getNowMs();
             entry.silentMs = 0;
+            entry.disconnected = false;
+            heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
+        }
+    }
+
+    public void onDisconnect(int node) {
+        Entry entry = entries.get(node);
+        if (entry != null) {
+            entry.disconnected = true;
         }
     }
 
@@ -89,35 +105,48 @@ public final class NodeLiveness {
         return entry == null ? 0 : entry.silentMs;
     }
 
+    /** Returns whether a heartbeat of {@code node} has arrived since its connection last closed. */
+    public boolean isConnected(int node) {
+        Entry entry = entries.get(node);
+        return entry != null && !entry.disconnected;
+    }
+
+    /** Returns what the leader of {@code group} recently said of its members, or null. */
+    public @Nullable GroupHealth findGroupHealth(int group) {
+        ReceivedHealth received = healthByGroup.get(group);
+        return received == null || isExpired(received.receivedMs()) ? null : received.health();
+    }
+
     /** Describes at most {@code limit} replicas on live nodes that wait for peers before they may vote or answer. */
     public List<WaitingGroup> describeWaitingGroups(int limit) {
-        return entries.values().stream()
-                .filter(this::isAlive)
-                .flatMap(entry -> Objects.requireNonNull(entry.heartbeat).getWaitingReplicasList().stream()
-                        .filter(waiting -> waiting.getMissingNodesCount() > 0)
-                        .map(waiting -> describeWaitingGroup(entry.node, waiting)))
+        RecoveryAdvice advice = new RecoveryAdvice(this::getNodeName, node -> isAlive(node) && isConnected(node));
+        return entries.keySet()
+                .intStream()
+                .boxed()
+                .flatMap(node -> getRecentHeartbeat(node).getWaitingReplicasList().stream()
+                        .map(waiting -> advice.describeWait(node, waiting)))
+                .filter(group -> group.getMissingNodesCount() > 0)
                 .limit(limit)
                 .toList();
     }
 
-    private WaitingGroup describeWaitingGroup(NodeInfo node, WaitingReplica waiting) {
-        List<String> missing =
-                waiting.getMissingNodesList().stream().map(this::getNodeName).toList();
-        return WaitingGroup.newBuilder()
-                .setGroup(waiting.getGroup() == Groups.COORDINATOR ? "coordinator" : "shard " + waiting.getGroup())
-                .setNode(node.getName())
-                .addAllMissingNodes(missing)
-                .setRemedy("start " + String.join(" and ", missing)
-                        + ", or accept the risk of data loss with `shardfence recover --trust-disks`")
-                .build();
-    }
-
-    private String getNodeName(int node) {
+    public String getNodeName(int node) {
         Entry entry = entries.get(node);
         return entry == null ? "node " + node : entry.node.getName();
     }
 
     private boolean isAlive(Entry entry) {
-        return entry.heartbeat != null && scheduler.getNowMs() - entry.receivedMs <= MAX_HEARTBEAT_AGE_MS;
+        return entry.heartbeat != null && !isExpired(entry.receivedMs);
+    }
+
+    private boolean isExpired(long receivedMs) {
+        return scheduler.getNowMs() - receivedMs > MAX_HEARTBEAT_AGE_MS;
+    }
+
+    private void recordGroupHealth(GroupHealth health) {
+        GroupHealth held = findGroupHealth(health.getGroup());
+        if (held == null || health.getTerm() >= held.getTerm()) {
+            healthByGroup.put(health.getGroup(), new ReceivedHealth(health, scheduler.getNowMs()));
+        }
     }
 }

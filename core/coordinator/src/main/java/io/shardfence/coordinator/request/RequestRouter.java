@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.request;
 
+import io.shardfence.protocol.Queries;
+import io.shardfence.coordinator.leader.QueryTask;
 import io.shardfence.coordinator.leader.AdminCall;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.monitor.NodeLiveness;
@@ -38,6 +40,12 @@ public final class RequestRouter {
 
     private static final int REPLY_MARGIN_DIVISOR = 10;
     private static final long FORWARD_RETRY_MS = 500;
+    /** Each reply may take megabytes, and they are built one at a time. */
+    private static final int MAX_LARGE_QUERY_COUNT = 16;
+
+    private static final int MAX_QUERY_COUNT = 1024;
+
+    /** The rest is room for commands. */
     private static final int MAX_ORDINARY_REQUEST_COUNT = 2048;
     /** The rest is room for stops and aborts. */
     private static final int MAX_REQUEST_COUNT = 4096;
@@ -51,7 +59,9 @@ public final class RequestRouter {
     private final Supplier<Topology> topology;
     private final Map<Origin, PendingCall> calls = new LinkedHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<PendingCall> callsByForwardId = new Long2ObjectLinkedOpenHashMap<>();
+    private final QueryScheduler queries;
     private long nextForwardId;
+    private int largeQueryCount;
 
     private record Origin(int peer, long requestId) {}
 
@@ -92,10 +102,29 @@ public final class RequestRouter {
         }
 
         @Override
+        public void answerInSteps(QueryTask task) {
+            Leader leader = local.get().getLeader();
+            boolean isQueued = queries.submitQuery(Queries.isLarge(request), () -> {
+                // After a change of leadership the call is dispatched again.
+                if (isAnswered() || leader == null || leader != local.get().getLeader()) {
+                    return true;
+                }
+                AdminReply.Builder result = task.runStep();
+                if (result != null) {
+                    reply(result);
+                }
+                return result != null;
+            });
+            if (!isQueued) {
+                reply(createOverloadRefusal(request));
+            }
+        }
+
+        @Override
         public void reply(AdminReply.Builder reply) {
             if (!isAnswered()) {
                 removeCall(this);
-                sendReply(origin, reply);
+                sendReply(origin, Queries.isLarge(request) ? Lane.BULK : Lane.CONTROL, reply);
             }
         }
     }
@@ -106,6 +135,7 @@ public final class RequestRouter {
         this.liveness = liveness;
         this.local = local;
         this.topology = topology;
+        queries = new QueryScheduler(env.scheduler());
         nextForwardId = env.random().nextLong();
     }
 
@@ -113,21 +143,17 @@ public final class RequestRouter {
         Origin origin = new Origin(peer, request.getRequestId());
         String problem = RequestValidator.findProblem(request);
         if (problem != null) {
-            sendReply(origin, createRefusal(request, Outcomes.createInvalid(problem)));
+            sendReply(origin, Lane.CONTROL, createRefusal(request, Outcomes.createInvalid(problem)));
         } else if (request.hasRoutePage() || request.hasTopology()) {
-            sendReply(origin, ReplicaQueries.answerQuery(request, local.get().getState()));
+            answerFromReplica(origin, request);
         } else if (calls.containsKey(origin)) {
             return;
         } else if (isOverloaded(request)) {
-            sendReply(
-                    origin,
-                    createRefusal(
-                            request,
-                            Outcomes.createRetryable(
-                                    "the coordinator is overloaded, with " + calls.size() + " requests pending")));
+            sendReply(origin, Lane.CONTROL, createOverloadRefusal(request));
         } else {
             PendingCall call = new PendingCall(origin, request);
             calls.put(origin, call);
+            largeQueryCount += Queries.isLarge(request) ? 1 : 0;
             callsByForwardId.put(call.forwardId, call);
             dispatchCall(call);
         }
@@ -147,9 +173,29 @@ public final class RequestRouter {
         }
     }
 
+    private void answerFromReplica(Origin origin, AdminRequest request) {
+        boolean isQueued = queries.submitQuery(false, () -> {
+            sendReply(origin, Lane.CONTROL, ReplicaQueries.answerQuery(request, local.get().getState()));
+            return true;
+        });
+        if (!isQueued) {
+            sendReply(origin, Lane.CONTROL, createOverloadRefusal(request));
+        }
+    }
+
+    private AdminReply.Builder createOverloadRefusal(AdminRequest request) {
+        return createRefusal(
+                request,
+                Outcomes.createRetryable("the coordinator is overloaded, with " + calls.size() + " requests pending"));
+    }
+
     private boolean isOverloaded(AdminRequest request) {
         if (request.getCommand().hasStop() || request.getCommand().hasAbort()) {
             return calls.size() >= MAX_REQUEST_COUNT;
+        }
+        if (!request.hasCommand() && !request.hasStepDown()) {
+            return calls.size() >= MAX_QUERY_COUNT
+                    || (Queries.isLarge(request) && largeQueryCount >= MAX_LARGE_QUERY_COUNT);
         }
         return calls.size() >= MAX_ORDINARY_REQUEST_COUNT
                 || (request.hasCommand() && local.get().getReplica().getUnappliedByteCount() > MAX_UNAPPLIED_BYTES);
@@ -245,6 +291,7 @@ public final class RequestRouter {
 
     private void removeCall(PendingCall call) {
         calls.remove(call.origin);
+        largeQueryCount -= Queries.isLarge(call.request) ? 1 : 0;
         callsByForwardId.remove(call.forwardId);
         call.timer.cancel();
         if (call.handler != null) {
@@ -252,13 +299,13 @@ public final class RequestRouter {
         }
     }
 
-    private void sendReply(Origin origin, AdminReply.Builder reply) {
+    private void sendReply(Origin origin, Lane lane, AdminReply.Builder reply) {
         reply.setRequestId(origin.requestId())
                 .setLeaderNode(local.get().getReplica().getLeader());
         env.network()
                 .send(
                         origin.peer(),
-                        Lane.CONTROL,
+                        lane,
                         Envelope.newBuilder().setAdminReply(reply).build());
     }
 

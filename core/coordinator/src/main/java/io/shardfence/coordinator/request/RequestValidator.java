@@ -37,11 +37,13 @@ final class RequestValidator {
             case JOBS -> checkPage(problems, request.getJobs());
             case AUDIT -> checkPage(problems, request.getAudit());
             case HISTORY -> checkHistory(problems, request.getHistory());
+            case MOVES -> checkLimit(problems, request.getMoves().getLimit());
+            case CAN_RESTART -> commands.checkName("node", request.getCanRestart().getNode());
             case MAP -> checkLimit(problems, request.getMap().getLimit());
             case ROUTE_PAGE -> checkRoutePage(problems, request.getRoutePage().getChunks());
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");
             case STEP_DOWN -> commands.checkText("caller", request.getStepDown().getCaller());
-            case STATUS, SHARDS, MOVES, RULES, TIMELINE, TOPOLOGY -> {}
+            case STATUS, SHARDS, CLUSTER_HEALTH, RULES, TIMELINE, TOPOLOGY -> {}
         }
         return problems.getFirst();
     }

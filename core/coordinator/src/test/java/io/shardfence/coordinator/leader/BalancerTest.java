@@ -72,7 +72,7 @@ class BalancerTest {
         cluster.releaseInitialHold();
         cluster.scheduler.runFor(3_000);
         assertThat(cluster.getChunkCounts()).containsExactly(60, 30, 0);
-        assertThat(cluster.getStatus().getIdleReason()).isEqualTo("1 of 3 shards do not report");
+        assertThat(cluster.getStatus().getIdleReason()).isEqualTo("1 of 3 shards are unavailable");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import io.shardfence.protocol.Queries;
 import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
@@ -85,6 +86,9 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     }
 
     private static int getHttpStatus(AdminRequest request, AdminReply reply) {
+        if (!reply.hasError() && Queries.isCheck(request)) {
+            return reply.getClusterHealth().getOk() || reply.getCanRestart().getOk() ? 200 : 409;
+        }
         if (!reply.hasError() && !request.hasCommand()) {
             return 200;
         }

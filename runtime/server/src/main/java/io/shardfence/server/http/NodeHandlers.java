@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import io.shardfence.protocol.RecoveryAdvice;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;
@@ -37,8 +38,9 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
     }
 
     List<WaitingGroup> getWaitingGroups() {
+        RecoveryAdvice advice = new RecoveryAdvice(this::getNodeName, node -> false);
         return context.raftHost().getWaitingReplicas().stream()
-                .map(this::describeWaitingReplica)
+                .map(waiting -> advice.describeWait(context.node().id(), waiting))
                 .toList();
     }
 
@@ -104,30 +106,6 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                 .addAllGroups(groups.stream().map(WaitingGroup::getGroup).toList())
                 .setWallTimeUs(context.runtime().getEnvironment().scheduler().getWallTimeUs());
         return record.build();
-    }
-
-    private WaitingGroup describeWaitingReplica(WaitingReplica replica) {
-        List<String> missingNodes =
-                replica.getMissingNodesList().stream().map(this::getNodeName).toList();
-        return WaitingGroup.newBuilder()
-                .setGroup(replica.getGroup() == Groups.COORDINATOR ? "coordinator" : "shard " + replica.getGroup())
-                .setNode(context.node().name())
-                .addAllMissingNodes(missingNodes)
-                .setRemedy(describeRemedy(replica.getGroup(), missingNodes))
-                .build();
-    }
-
-    private String describeRemedy(int group, List<String> missingNodes) {
-        if (missingNodes.isEmpty()) {
-            return "none needed: it is catching up";
-        }
-        String remedy = "start " + String.join(", ", missingNodes)
-                + "; if that is impossible, run `shardfence recover --trust-disks`";
-        // Blank replicas do not answer each other, so the missing nodes may all be running.
-        return group == Groups.COORDINATOR && context.raftHost().isBlank(group)
-                ? "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise "
-                        + remedy
-                : remedy;
     }
 
     private String getNodeName(int nodeId) {

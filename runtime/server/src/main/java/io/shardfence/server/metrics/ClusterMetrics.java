@@ -1,5 +1,6 @@
 package io.shardfence.server.metrics;
 
+import io.shardfence.protocol.Groups;
 import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
@@ -15,9 +16,10 @@ public final class ClusterMetrics {
     private ClusterMetrics() {}
 
     public static void addStatusMetrics(MetricSet metrics, StatusReply status) {
+        metrics.addGauge("unavailable_shards", "Shards that cannot acknowledge a write.", status.getUnavailableShardCount());
         metrics.addGauge("term", "The coordinator's Raft term.", (double) status.getTerm());
         metrics.addGauge("map_version", "The version of the chunk map.", (double) status.getMapVersion());
-        metrics.addGauge("balanced", "1 if the balancer has nothing to move.", status.getBalanced() ? 1 : 0);
+        metrics.addGauge("balanced", "1 if every shard is available and the balancer has nothing to move.", status.getBalanced() ? 1 : 0);
         metrics.addGauge("moves_in_flight", "Moves that hold a slot.", status.getMovesInFlight());
         metrics.addCounter("moves_committed", "Moves committed.", (double) status.getMovesCommitted());
         metrics.addCounter("moved_bytes", "Bytes of committed moves.", (double) status.getBytesMoved());
@@ -52,16 +54,9 @@ public final class ClusterMetrics {
             String number = String.valueOf(shard.getShard());
             metrics.addGauge("shard_chunks", "Chunks that a shard owns.", shard.getChunkCount(), "shard", number);
             metrics.addGauge("shard_bytes", "Bytes of a shard's rows.", (double) shard.getByteCount(), "shard", number);
-            addSpareReplicas(metrics, "shard " + number, shard.getLiveReplicaCount(), shard.getReplicasCount());
+            addSpareReplicas(metrics, shard.getShard(), shard.getSpareReplicaCount());
         }
-        List<NodeSummary> coordinators = reply.getNodesList().stream()
-                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_COORDINATOR)
-                .toList();
-        addSpareReplicas(
-                metrics,
-                "coordinator",
-                (int) coordinators.stream().filter(NodeSummary::getAlive).count(),
-                coordinators.size());
+        addSpareReplicas(metrics, Groups.COORDINATOR, reply.getSpareCoordinatorCount());
         for (NodeSummary node : reply.getNodesList()) {
             metrics.addGauge(
                     "node_alive",
@@ -72,9 +67,12 @@ public final class ClusterMetrics {
         }
     }
 
-    private static void addSpareReplicas(MetricSet metrics, String group, int liveCount, int replicaCount) {
-        int quorum = replicaCount / 2 + 1;
+    private static void addSpareReplicas(MetricSet metrics, int group, int spareCount) {
         metrics.addGauge(
-                "spare_replicas", "Live replicas of a group beyond its quorum.", liveCount - quorum, "group", group);
+                "spare_replicas",
+                "Replicas of a group that can acknowledge a write, beyond its quorum.",
+                spareCount,
+                "group",
+                Groups.formatName(group));
     }
 }

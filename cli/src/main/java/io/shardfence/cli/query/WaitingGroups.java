@@ -1,4 +1,4 @@
-package io.shardfence.cli.membership;
+package io.shardfence.cli.query;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;

@@ -1,0 +1,35 @@
+package io.shardfence.cli.query;
+
+import io.shardfence.protocol.wire.GroupProblem;
+import java.util.List;
+import io.shardfence.protocol.wire.Severity;
+import io.shardfence.cli.support.Text;
+
+/** Describes the problems of groups for a terminal. */
+final class ProblemText {
+    private static final int MAX_LISTED_PROBLEMS = 10;
+
+    private ProblemText() {}
+
+    /** Returns one indented line for each of the first problems, each after a line break. */
+    static String describeProblems(List<GroupProblem> problems, int totalCount) {
+        StringBuilder text = new StringBuilder();
+        problems.stream()
+                .limit(MAX_LISTED_PROBLEMS)
+                .forEach(problem -> text.append("\n  ")
+                        .append(Text.escapeUnprintable(
+                                problem.getGroup() + " " + describeSeverity(problem.getSeverity()) + ": " + problem.getReason())));
+        if (totalCount > MAX_LISTED_PROBLEMS) {
+            text.append("\n  and " + (totalCount - MAX_LISTED_PROBLEMS) + " more; `shard list` shows every shard");
+        }
+        return text.toString();
+    }
+
+    private static String describeSeverity(Severity severity) {
+        return switch (severity) {
+            case SEVERITY_UNAVAILABLE -> "is unavailable";
+            case SEVERITY_NO_SPARE -> "has no spare replica";
+            default -> "is degraded";
+        };
+    }
+}

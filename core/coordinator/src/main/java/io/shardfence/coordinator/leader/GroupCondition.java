@@ -1,0 +1,104 @@
+package io.shardfence.coordinator.leader;
+
+import java.util.function.IntFunction;
+import java.util.ArrayList;
+import io.shardfence.protocol.wire.GroupProblem;
+import io.shardfence.protocol.Groups;
+import java.util.List;
+import io.shardfence.protocol.wire.MemberHealth;
+import org.jspecify.annotations.Nullable;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.Severity;
+import java.util.stream.Stream;
+
+/**
+ * What one Raft group can do now.
+ *
+ * @param outage why the group serves nothing, or null
+ */
+record GroupCondition(int group, List<MemberHealth> members, @Nullable String outage) {
+    boolean isServing() {
+        return outage == null;
+    }
+
+    boolean isAvailable() {
+        return getSpareCount() >= 0;
+    }
+
+    int getUsableCount() {
+        return isServing() ? (int) members.stream().filter(member -> member.getVoter() && isUsable(member)).count() : 0;
+    }
+
+    int getSpareCount() {
+        return getUsableCount() - Groups.getQuorumSize(listVoters().size());
+    }
+
+    boolean hasUnusableMember() {
+        return !members.stream().allMatch(GroupCondition::isUsable);
+    }
+
+    List<Integer> listVoters() {
+        return members.stream().filter(MemberHealth::getVoter).map(MemberHealth::getNode).toList();
+    }
+
+    /**
+     * A restarted replica recovers from a majority that excludes itself, so the same count decides whether the group
+     * goes on meanwhile and whether {@code node} can return. It must hold in each membership on the way to
+     * {@code targetVoters}, because the leader may promote or remove a member while {@code node} is down.
+     */
+    boolean keepsQuorumWithout(int node, List<Integer> targetVoters) {
+        List<Integer> voters = listVoters();
+        List<Integer> union = Stream.concat(voters.stream(), targetVoters.stream()).distinct().toList();
+        List<Integer> promoted = Stream.concat(voters.stream(), Stream.of(node).filter(union::contains)).distinct().toList();
+        return isAvailable()
+                && (!union.contains(node)
+                        || Stream.of(voters, promoted, union, targetVoters).allMatch(nodes -> hasQuorumWithout(node, nodes)));
+    }
+
+    GroupProblem describeProblem(IntFunction<String> nodeNames) {
+        List<String> reasons = new ArrayList<>();
+        if (!isAvailable()) {
+            reasons.add(isServing() ? "too few replicas can acknowledge a write" : outage);
+        } else if (!hasUnusableMember()) {
+            reasons.add(members.size() == 1 ? "it has only 1 replica" : "it has only " + members.size() + " replicas");
+        }
+        members.stream()
+                .filter(member -> !isUsable(member))
+                .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member.getState())));
+        Severity severity = !isAvailable()
+                ? Severity.SEVERITY_UNAVAILABLE
+                : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
+        return GroupProblem.newBuilder()
+                .setGroup(Groups.formatName(group))
+                .setSeverity(severity)
+                .setReason(String.join("; ", reasons))
+                .build();
+    }
+
+    /** A node that is not yet a voter counts, because it is promoted only once it is usable. */
+    private boolean hasQuorumWithout(int node, List<Integer> futureVoters) {
+        long usableCount = futureVoters.stream()
+                .filter(voter -> voter != node
+                        && members.stream()
+                                .noneMatch(member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
+                .count();
+        return usableCount >= Groups.getQuorumSize(futureVoters.size());
+    }
+
+    private static boolean isUsable(MemberHealth member) {
+        return member.getState() == ReplicaState.REPLICA_STATE_USABLE;
+    }
+
+    private static String describeState(ReplicaState state) {
+        return switch (state) {
+            case REPLICA_STATE_UNREACHABLE -> "is unreachable";
+            case REPLICA_STATE_RECOVERING -> "is recovering";
+            case REPLICA_STATE_RECEIVING_SNAPSHOT -> "is receiving a snapshot";
+            case REPLICA_STATE_LAGGING -> "lags behind";
+            case REPLICA_STATE_DISK_FULL -> "has a nearly full disk";
+            case REPLICA_STATE_DISK_HUNG -> "has a hung disk";
+            case REPLICA_STATE_SHUTTING_DOWN -> "is shutting down";
+            case REPLICA_STATE_USABLE, REPLICA_STATE_UNSPECIFIED, UNRECOGNIZED -> "is not yet reported on";
+        };
+    }
+}

@@ -1,0 +1,41 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.wire.AdminReply;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
+
+/** Builds one page of a stored list from short parts. A part is a reply whose field {@code next} is a cursor. */
+final class PageBuilder implements QueryTask {
+    /** A reply is encoded and decoded in one piece, so a page of large records ends before its limit. */
+    private static final int MAX_PAGE_BYTES = 2 << 20;
+
+    private final BiFunction<String, Integer, AdminReply.Builder> partReader;
+    private final int partSize;
+    private final AdminReply.Builder page = AdminReply.newBuilder();
+    private String cursor;
+    private int remainingCount;
+    private int byteCount;
+
+    /** {@code partReader} takes a cursor and a limit. */
+    PageBuilder(String cursor, int pageSize, int partSize, BiFunction<String, Integer, AdminReply.Builder> partReader) {
+        this.cursor = cursor;
+        this.partSize = partSize;
+        this.partReader = partReader;
+        remainingCount = pageSize;
+    }
+
+    @Override
+    public AdminReply.@Nullable Builder runStep() {
+        AdminReply reply = partReader.apply(cursor, Math.min(remainingCount, partSize)).build();
+        FieldDescriptor kind = AdminReply.getDescriptor().findFieldByNumber(reply.getKindCase().getNumber());
+        Message part = (Message) reply.getField(kind);
+        FieldDescriptor next = part.getDescriptorForType().findFieldByName("next");
+        page.getFieldBuilder(kind).clearField(next).mergeFrom(part);
+        cursor = (String) part.getField(next);
+        remainingCount -= partSize;
+        byteCount += part.getSerializedSize();
+        return part.hasField(next) && remainingCount > 0 && byteCount < MAX_PAGE_BYTES ? null : page;
+    }
+}

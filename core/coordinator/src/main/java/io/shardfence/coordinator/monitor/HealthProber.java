@@ -1,0 +1,113 @@
+package io.shardfence.coordinator.monitor;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.HealthProbe;
+import io.shardfence.protocol.env.Lane;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.shardfence.raft.RaftHost;
+import java.util.function.Supplier;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.Topology;
+import java.util.TreeMap;
+
+/** Has every group's leader probe its members, in rounds that concurrent checks share. See journal/health-checks.md. */
+public final class HealthProber {
+    /** Twice the time that a leader gives its members. A check waits for at most two rounds. */
+    private static final long ROUND_TIMEOUT_MS = 2_000;
+
+    /** A round writes an entry in every group, so this bounds the load that looping checks cause. */
+    private static final long MIN_ROUND_INTERVAL_MS = 250;
+
+    private static final long RESEND_INTERVAL_MS = 500;
+    private static final int MAX_WAITING_CHECKS = 4_096;
+
+    private final Environment env;
+    private final ShardReports reports;
+    private final Supplier<Topology> topology;
+    private final Supplier<RaftHost> raftHost;
+    private List<Consumer<Map<Integer, GroupHealth>>> waitingChecks = new ArrayList<>();
+    private @Nullable Round round;
+    private long nextRoundMs = Long.MIN_VALUE;
+    private long nextResendMs;
+
+    private record Round(
+            long id,
+            long deadlineMs,
+            int shardCount,
+            List<Consumer<Map<Integer, GroupHealth>>> checks,
+            Map<Integer, GroupHealth> results) {}
+
+    public HealthProber(Environment env, ShardReports reports, Supplier<Topology> topology, Supplier<RaftHost> raftHost) {
+        this.env = env;
+        this.reports = reports;
+        this.topology = topology;
+        this.raftHost = raftHost;
+    }
+
+    /**
+     * Passes {@code check} the results, by group, of a round that begins after this call. A group whose leader did not
+     * answer has none. Returns false if too many checks wait.
+     */
+    public boolean submitCheck(Consumer<Map<Integer, GroupHealth>> check) {
+        return waitingChecks.size() < MAX_WAITING_CHECKS && waitingChecks.add(check);
+    }
+
+    /** Returns the members of the coordinator group without a probe, or null unless this node leads it. */
+    public @Nullable GroupHealth describeCoordinators() {
+        return raftHost.get().describeLedGroups().stream().findFirst().orElse(null);
+    }
+
+    public void onReply(long roundId, GroupHealth health) {
+        if (round != null && round.id() == roundId) {
+            round.results().putIfAbsent(health.getGroup(), health);
+        }
+    }
+
+    public void onTick() {
+        long nowMs = env.scheduler().getNowMs();
+        Round current = round;
+        if (current != null && (nowMs >= current.deadlineMs() || current.results().size() > current.shardCount())) {
+            round = null;
+            current.checks().forEach(check -> check.accept(current.results()));
+        } else if (current != null && nowMs >= nextResendMs) {
+            sendProbes(current, true);
+        }
+        if (round == null && !waitingChecks.isEmpty() && nowMs >= nextRoundMs) {
+            nextRoundMs = nowMs + MIN_ROUND_INTERVAL_MS;
+            round = new Round(
+                    env.random().nextLong(),
+                    nowMs + ROUND_TIMEOUT_MS,
+                    topology.get().getShardsCount(),
+                    waitingChecks,
+                    new TreeMap<>());
+            waitingChecks = new ArrayList<>();
+            sendProbes(round, false);
+        }
+    }
+
+    private void sendProbes(Round current, boolean isResend) {
+        nextResendMs = env.scheduler().getNowMs() + RESEND_INTERVAL_MS;
+        if (!current.results().containsKey(Groups.COORDINATOR)) {
+            raftHost.get().probeMembers(Groups.COORDINATOR, health -> onReply(current.id(), health));
+        }
+        for (int shard = 0; shard < current.shardCount(); shard++) {
+            if (current.results().containsKey(shard)) {
+                continue;
+            }
+            Envelope probe = Envelope.newBuilder()
+                    .setHealthProbe(HealthProbe.newBuilder().setShard(shard).setRoundId(current.id()))
+                    .build();
+            int leaderNode = reports.getLeaderNode(shard);
+            List<Integer> nodes =
+                    leaderNode == 0 || isResend ? Topologies.listReplicas(topology.get(), shard) : List.of(leaderNode);
+            nodes.forEach(node -> env.network().send(node, Lane.CONTROL, probe));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.shardfence.coordinator.request;
+
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import java.util.ArrayList;
+import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.fakes.Commands;
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PageQuery;
+import io.shardfence.protocol.wire.StatusQuery;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class QueryLoadTest {
+    private static final int COMMAND_COUNT = 1_000;
+
+    private final CoordinatorCluster cluster = new CoordinatorCluster(2, 0);
+
+    QueryLoadTest() {
+        long lastId = 0;
+        for (int index = 0; index < COMMAND_COUNT; index++) {
+            lastId = sendToLeader(AdminRequest.newBuilder().setCommand(Commands.createAbort("abort-" + index, "job-" + index)));
+        }
+        cluster.waitForReply(lastId);
+    }
+
+    @Test
+    void stopAndStatusOvertakePagesThatWereRequestedEarlier() {
+        List<AdminReply.KindCase> replyKinds = new ArrayList<>();
+        cluster.network.addFilter((sender, receiver, lane, message) ->
+                !message.hasAdminReply() || replyKinds.add(message.getAdminReply().getKindCase()));
+        long lastPageId = 0;
+        for (int count = 0; count < 16; count++) {
+            lastPageId = sendToLeader(createAuditRequest("", 10_000));
+        }
+        sendToLeader(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()));
+        sendToLeader(AdminRequest.newBuilder().setCommand(Commands.createStop("stop")));
+
+        assertThat(cluster.waitForReply(lastPageId).getAudit().getCommandsCount()).isGreaterThan(COMMAND_COUNT);
+        assertThat(replyKinds).hasSize(18).endsWith(AdminReply.KindCase.AUDIT);
+        assertThat(replyKinds.get(0)).isEqualTo(AdminReply.KindCase.STATUS);
+    }
+
+    @Test
+    void floodOfQueriesLeavesRoomForEveryCommand() {
+        long lastPageId = 0;
+        for (int count = 0; count < 3_000; count++) {
+            lastPageId = sendToLeader(createAuditRequest("", 10_000));
+        }
+        long startId = sendToLeader(AdminRequest.newBuilder().setCommand(Commands.createStart("start")));
+
+        assertThat(cluster.waitForReply(lastPageId).getError().getReason()).contains("overloaded");
+        assertThat(cluster.waitForReply(startId).getCommand().getOutcome().getStatus())
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
+    }
+
+    @Test
+    void pagesThatAreBuiltInStepsHaveEveryRecordOnce() {
+        AuditReply first = cluster.runRequest(createAuditRequest("", 700)).getAudit();
+        AuditReply second = cluster.runRequest(createAuditRequest(first.getNext(), 700)).getAudit();
+
+        assertThat(first.getCommandsCount()).isEqualTo(700);
+        assertThat(second.hasNext()).isFalse();
+        assertThat(Stream.concat(first.getCommandsList().stream(), second.getCommandsList().stream())
+                        .map(record -> record.getCommand().getId())
+                        .filter(id -> id.startsWith("abort-")))
+                .containsExactlyElementsOf(
+                        IntStream.range(0, COMMAND_COUNT).mapToObj(index -> "abort-" + index).toList());
+    }
+
+    private long sendToLeader(AdminRequest.Builder request) {
+        return cluster.sendRequest(cluster.findLeader(), request);
+    }
+
+    private static AdminRequest.Builder createAuditRequest(String cursor, int limit) {
+        return AdminRequest.newBuilder().setAudit(PageQuery.newBuilder().setCursor(cursor).setLimit(limit));
+    }
+}

@@ -1,0 +1,59 @@
+package io.shardfence.protocol;
+
+import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.function.IntFunction;
+import io.shardfence.protocol.wire.WaitingGroup;
+import io.shardfence.protocol.wire.WaitingReplica;
+
+/** Tells an operator why a replica waits for its peers, and what ends the wait. */
+public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnownToRun) {
+    private static final String TRUST_COMMAND = "`shardfence recover --trust-disks`";
+
+    public WaitingGroup describeWait(int node, WaitingReplica waiting) {
+        WaitingGroup.Builder group = WaitingGroup.newBuilder()
+                .setGroup(Groups.formatName(waiting.getGroup()))
+                .setNode(nodeNames.apply(node));
+        if (waiting.getCatchingUp() || waiting.getMissingNodesCount() == 0) {
+            return group.setRemedy("none needed: it is catching up").build();
+        }
+        waiting.getMissingNodesList().forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
+        return group.setRemedy(describeRemedy(node, waiting)).build();
+    }
+
+    private String describeRemedy(int node, WaitingReplica waiting) {
+        List<Integer> silent = waiting.getSilentNodesList();
+        List<Integer> empty = waiting.getEmptyNodesList();
+        List<Integer> stopped = silent.stream().filter(peer -> !isKnownToRun.test(peer)).toList();
+        List<Integer> unanswering = waiting.getMissingNodesList().stream()
+                .filter(peer -> !stopped.contains(peer) && !empty.contains(peer))
+                .toList();
+        if (!unanswering.isEmpty() && stopped.isEmpty()) {
+            return "it waits for " + joinNames(unanswering)
+                    + ", already running; if this lasts, check the network between them and their disks";
+        }
+        String emptyDisks = "the disk is empty on " + joinNames(empty);
+        if (!stopped.isEmpty()) {
+            String remedy = "start " + joinNames(stopped);
+            return !waiting.getTrustResumes() || !unanswering.isEmpty()
+                    ? remedy
+                    : remedy + "; if that is impossible, " + TRUST_COMMAND + " goes on, "
+                            + (empty.isEmpty()
+                                    ? "and loses data if a remaining disk is old"
+                                    : "but " + emptyDisks + ", so it may lose acknowledged data");
+        }
+        String remedy = emptyDisks + "; check the data directories and mounts";
+        if (waiting.getTrustResumes()) {
+            return remedy + ". If they are lost, " + TRUST_COMMAND
+                    + " goes on from the remaining replica, and may lose acknowledged data";
+        }
+        return waiting.getGroup() == Groups.COORDINATOR && empty.contains(node)
+                ? "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise " + remedy
+                : remedy + ". If they are lost, restore a backup into a new cluster";
+    }
+
+    private String joinNames(List<Integer> nodes) {
+        return nodes.stream().map(nodeNames::apply).collect(Collectors.joining(" and "));
+    }
+}

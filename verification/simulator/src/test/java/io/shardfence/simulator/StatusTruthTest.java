@@ -1,0 +1,235 @@
+package io.shardfence.simulator;
+
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CheckReply;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.fakes.Commands;
+import java.util.function.Consumer;
+import io.shardfence.routing.DataResult;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.GroupProblem;
+import java.util.stream.IntStream;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.checker.OperationType;
+import io.shardfence.simulator.workload.OperatorClient;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.raft.RaftLimits;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.protocol.wire.Severity;
+import io.shardfence.protocol.wire.ShardsQuery;
+import io.shardfence.protocol.wire.ShardsReply;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.protocol.wire.StatusReply;
+import org.junit.jupiter.api.Test;
+import io.shardfence.protocol.wire.WaitingGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+
+/** What status, the shard list and the health check say about two shards on the servers 4, 5 and 6. */
+class StatusTruthTest {
+    /** Longer than every timeout after which a fault shows. */
+    private static final long SETTLING_MS = 8_000;
+
+    private final Simulation simulation = new Simulation(
+            1,
+            new ClusterShape(3, 3, 2, 3, 8, 2, 4, false, 256, 4_096, RaftOptions.DEFAULT.withLimits(RaftLimits.TINY)),
+            RuleSet.PRODUCTION,
+            64);
+    private final SimulatedCluster cluster = simulation.getCluster();
+
+    StatusTruthTest() {
+        simulation.startCluster();
+        cluster.getScheduler().runFor(SETTLING_MS);
+    }
+
+    @Test
+    void healthyClusterHasOneSpareReplicaEverywhere() {
+        assertThat(simulation.readStatus().getProblemsList()).isEmpty();
+        assertThat(readShards().getShardsList()).allMatch(shard -> shard.getSpareReplicaCount() == 1);
+        assertThat(readShards().getSpareCoordinatorCount()).isEqualTo(1);
+        assertThat(checkHealth().getOk()).isTrue();
+    }
+
+    @Test
+    void replicaThatCannotCatchUpIsNotCounted() {
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> receiver != 6 || lane == Lane.CONTROL);
+        runWrites();
+
+        assertNoSpareReplica("server-6");
+    }
+
+    @Test
+    void replicaThatIsBeingRebuiltIsNotCountedAndNeedsNoRemedy() {
+        runWrites();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> lane != Lane.BULK);
+        restartWithEmptyDisks(6);
+
+        assertNoSpareReplica("server-6");
+        assertThat(simulation.readStatus().getWaitingGroupsList()).isEmpty();
+    }
+
+    @Test
+    void replicaOnANearlyFullDiskIsNotCounted() {
+        cluster.getNode(6).getDisk().setCongested(true);
+        cluster.getScheduler().runFor(SETTLING_MS);
+
+        assertNoSpareReplica("server-6 has a nearly full disk");
+    }
+
+    @Test
+    void replicaOnAHungDiskIsNotCounted() {
+        cluster.getNode(6).getDisk().stall(Simulation.PROGRESS_TIMEOUT_MS);
+        runWrites();
+
+        assertNoSpareReplica("server-6 has a hung disk");
+    }
+
+    @Test
+    void coordinatorOnAHungDiskIsNotCounted() {
+        int follower = cluster.findCoordinatorLeader().orElseThrow().getId() % 3 + 1;
+        cluster.getNode(follower).getDisk().stall(Simulation.PROGRESS_TIMEOUT_MS);
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        cluster.getScheduler().runFor(SETTLING_MS);
+
+        assertThat(readShards().getSpareCoordinatorCount()).isZero();
+        assertThat(checkHealth().getProblemsList()).extracting(GroupProblem::getGroup).containsExactly("coordinator");
+    }
+
+    @Test
+    void unavailabilityComesBeforeBalanceAndHolds() {
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        crashNodes(5, 6);
+
+        StatusReply status = simulation.readStatus();
+        assertThat(status.getBalanced()).isFalse();
+        assertThat(status.getIdleReason()).isEqualTo("2 of 2 shards are unavailable");
+        assertThat(status.getProblemsList())
+                .hasSize(2)
+                .allMatch(problem -> problem.getSeverity() == Severity.SEVERITY_UNAVAILABLE
+                        && problem.getReason().contains("server-5 is unreachable"));
+        assertThat(readShards().getShards(0).getLiveReplicaCount()).isZero();
+    }
+
+    @Test
+    void drainingStopIsNotCalledStopped() {
+        simulation.requireOutcome(Commands.createReshard("job", "0%..25%", 1), OUTCOME_STATUS_OK);
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> message.getDirective().getCopiesList().stream()
+                .noneMatch(copy -> copy.getPhase() == MovePhase.MOVE_PHASE_COMMITTED));
+        simulation.waitUntil("the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        simulation.requireOutcome(Commands.createStop("stop"), OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+
+        assertThat(simulation.readStatus().getIdleReason())
+                .isEqualTo("a stop is still draining the committed moves of shards [0, 1]");
+    }
+
+    @Test
+    void restartBesideADeadReplicaIsToldToStartItOrTrustTheDisks() {
+        crashNodes(5, 6);
+        startNodes(5);
+
+        assertRemedies(remedy -> assertThat(remedy).startsWith("start server-6;").contains("--trust-disks"));
+        assertTrustingDisksResumesWrites();
+    }
+
+    @Test
+    void loneReplicaIsNotToldToTrustItsDisk() {
+        crashNodes(4, 5, 6);
+        startNodes(4);
+
+        assertRemedies(remedy -> assertThat(remedy).isEqualTo("start server-5 and server-6"));
+    }
+
+    @Test
+    void emptyDisksAreNamedInsteadOfRunningServers() {
+        restartWithEmptyDisks(4, 5, 6);
+
+        assertRemedies(remedy -> assertThat(remedy)
+                .contains("the disk is empty on server-4 and server-5 and server-6", "restore a backup")
+                .doesNotContain("start ", "--trust-disks"));
+    }
+
+    @Test
+    void lastDiskIsOfferedWithItsRisk() {
+        restartWithEmptyDisks(5, 6);
+
+        assertRemedies(remedy -> assertThat(remedy)
+                .contains("the disk is empty on server-5 and server-6", "--trust-disks", "may lose acknowledged data")
+                .doesNotContain("start "));
+        assertTrustingDisksResumesWrites();
+    }
+
+    @Test
+    void partitionedPeerIsNotToldToStart() {
+        cluster.getNetwork().blockLink(6, 5);
+        crashNodes(5);
+        startNodes(5);
+
+        assertRemedies(remedy -> assertThat(remedy)
+                .contains("server-6, already running", "check the network")
+                .doesNotContain("start ", "--trust-disks"));
+    }
+
+    private void assertNoSpareReplica(String reason) {
+        assertThat(readShards().getShardsList()).allSatisfy(shard -> {
+            assertThat(shard.getLiveReplicaCount()).isEqualTo(2);
+            assertThat(shard.getSpareReplicaCount()).isZero();
+            assertThat(shard.getProblem()).contains(reason);
+        });
+        assertThat(simulation.readStatus().getDownNodesList()).isEmpty();
+        CheckReply health = checkHealth();
+        assertThat(health.getOk()).isFalse();
+        assertThat(health.getProblemsList()).hasSize(2).allMatch(problem -> problem.getReason().contains(reason));
+    }
+
+    private void assertRemedies(Consumer<String> requirements) {
+        assertThat(simulation.readStatus().getWaitingGroupsList())
+                .extracting(WaitingGroup::getRemedy)
+                .isNotEmpty()
+                .allSatisfy(requirements);
+    }
+
+    private void assertTrustingDisksResumesWrites() {
+        cluster.getMembers().stream().filter(SimulatedNode::isRunning).forEach(node -> node.getRaftHost().trustDisks());
+        assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
+    }
+
+    private void runWrites() {
+        for (int round = 0; round < 4; round++) {
+            simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+            cluster.getScheduler().runFor(SETTLING_MS / 4);
+        }
+    }
+
+    private void crashNodes(int... nodes) {
+        IntStream.of(nodes).forEach(node -> cluster.getNode(node).getProcess().crash());
+        cluster.getScheduler().runFor(SETTLING_MS);
+    }
+
+    private void startNodes(int... nodes) {
+        IntStream.of(nodes).forEach(node -> cluster.getNode(node).start());
+        cluster.getScheduler().runFor(SETTLING_MS);
+    }
+
+    private void restartWithEmptyDisks(int... nodes) {
+        IntStream.of(nodes).forEach(node -> cluster.getNode(node).replaceDisk(new FakeDisk(cluster.getScheduler())));
+        startNodes(nodes);
+    }
+
+    private ShardsReply readShards() {
+        return runQuery(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance())).getShards();
+    }
+
+    private CheckReply checkHealth() {
+        return runQuery(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance())).getClusterHealth();
+    }
+
+    private AdminReply runQuery(AdminRequest.Builder request) {
+        return simulation.requireReply(
+                callback -> simulation.getOperator().sendRequest(request, OperatorClient.MAX_TIMEOUT_MS, callback));
+    }
+}
