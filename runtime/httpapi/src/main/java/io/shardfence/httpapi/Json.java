@@ -1,5 +1,6 @@
 package io.shardfence.httpapi;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -50,7 +51,7 @@ public final class Json {
         }
     }
 
-    /** Returns one line of UTF-8 JSON. The tree may contain protobuf messages. */
+    /** Returns one line of UTF-8 JSON. The tree may contain protobuf messages, and streams for arrays. */
     public static byte[] formatBytes(@Nullable Object tree) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator generator = FACTORY.createGenerator(output)) {
@@ -97,6 +98,14 @@ public final class Json {
         };
     }
 
+    private static void writeElement(JsonGenerator generator, Object element) {
+        try {
+            writeValue(generator, element);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static void writeValue(JsonGenerator generator, @Nullable Object value) throws IOException {
         if (value instanceof Message message) {
             writeValue(generator, ProtoTrees.toTree(message));
@@ -112,6 +121,10 @@ public final class Json {
             for (Object element : array) {
                 writeValue(generator, element);
             }
+            generator.writeEndArray();
+        } else if (value instanceof Stream<?> array) {
+            generator.writeStartArray();
+            array.forEachOrdered(element -> writeElement(generator, element));
             generator.writeEndArray();
         } else {
             generator.writeObject(value);

@@ -133,7 +133,7 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
     private GroupHealth presumeQuorum(ShardInfo shard, int leaderNode) {
         List<Integer> voters = shard.getTargetReplicasList().stream()
                 .sorted(Comparator.<Integer, Boolean>comparing(node -> node != leaderNode)
-                        .thenComparing(node -> !context.liveness().isAlive(node) || !context.liveness().isConnected(node)))
+                        .thenComparing(node -> !context.liveness().isReachable(node)))
                 .toList();
         GroupHealth.Builder health = GroupHealth.newBuilder();
         for (int node : voters) {
@@ -164,7 +164,7 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
     }
 
     private ReplicaState getProcessState(int group, int node) {
-        if (!context.liveness().isAlive(node) || !context.liveness().isConnected(node)) {
+        if (!context.liveness().isReachable(node)) {
             return ReplicaState.REPLICA_STATE_UNREACHABLE;
         }
         return context.liveness().getRecentHeartbeat(node).getWaitingReplicasList().stream()

@@ -71,7 +71,7 @@ record StatusQueries(
                 .setProblemCount(impaired.size())
                 .setClusterId(state.getClusterId());
         topology.getNodesList().stream()
-                .filter(node -> !context.liveness().isAlive(node.getId()))
+                .filter(node -> !context.liveness().isReachable(node.getId()))
                 .forEach(node -> status.addDownNodes(node.getName()));
         if (state.restores.getRecord().getVersion() > 0) {
             status.setRestore(state.restores.getRecord());
@@ -99,7 +99,7 @@ record StatusQueries(
             reply.addNodes(NodeSummary.newBuilder()
                     .setName(node.getName())
                     .setRole(node.getRole())
-                    .setAlive(context.liveness().isAlive(node.getId()))
+                    .setAlive(context.liveness().isReachable(node.getId()))
                     .setLeaving(node.getLeaving())
                     .setReplicaCount(replicaCounts.get(node.getId())));
         }

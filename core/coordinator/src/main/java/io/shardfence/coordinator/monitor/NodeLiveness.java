@@ -105,6 +105,11 @@ public final class NodeLiveness {
         return entry == null ? 0 : entry.silentMs;
     }
 
+    /** Unlike {@link #isAlive}, this ends at once with the node's connection, which is too hasty for replica repair. */
+    public boolean isReachable(int node) {
+        return isAlive(node) && isConnected(node);
+    }
+
     /** Returns whether a heartbeat of {@code node} has arrived since its connection last closed. */
     public boolean isConnected(int node) {
         Entry entry = entries.get(node);
@@ -119,7 +124,7 @@ public final class NodeLiveness {
 
     /** Describes at most {@code limit} replicas on live nodes that wait for peers before they may vote or answer. */
     public List<WaitingGroup> describeWaitingGroups(int limit) {
-        RecoveryAdvice advice = new RecoveryAdvice(this::getNodeName, node -> isAlive(node) && isConnected(node));
+        RecoveryAdvice advice = new RecoveryAdvice(this::getNodeName, this::isReachable);
         return entries.keySet()
                 .intStream()
                 .boxed()

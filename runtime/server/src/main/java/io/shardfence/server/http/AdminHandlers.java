@@ -20,9 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Serves the {@link AdminRoutes} by sending each request to the coordinators. */
-record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, Executor encoder) {
-    private static final int MAX_INLINE_REPLY_BYTES = 4 << 10;
-
+record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, QueryGates gates) {
     List<Route> createRoutes() {
         return AdminRoutes.ALL.stream()
                 .map(AdminRoutes::findVariants)
@@ -40,10 +38,18 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
     private CompletableFuture<Response> handleRequest(List<AdminRoute> variants, Request httpRequest) {
         AdminRequest request =
                 stampCommand(AdminRoutes.decodeRequest(variants, httpRequest.parseFields()), httpRequest.clientHost());
+        int timeoutMs = RequestTimeouts.getTimeoutMs(request.getTimeoutMs(), request.hasCommand());
+        if (variants.get(0).changesState()) {
+            return sendRequest(request, timeoutMs, Runnable::run);
+        }
+        QueryGate gate = Queries.isLarge(request) ? gates.large() : gates.small();
+        return gate.submitQuery(timeoutMs, (remainingMs, encoder) -> sendRequest(request, remainingMs, encoder));
+    }
+
+    private CompletableFuture<Response> sendRequest(AdminRequest request, int timeoutMs, Executor encoder) {
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
-        client.sendAdminRequest(
-                request, RequestTimeouts.getTimeoutMs(request.getTimeoutMs(), request.hasCommand()), reply::complete);
-        return reply.thenCompose(result -> encodeReply(request, result));
+        client.sendAdminRequest(request, timeoutMs, reply::complete);
+        return reply.thenCompose(result -> encodeReply(request, result, encoder));
     }
 
     static String formatCaller(String caller, String clientHost) {
@@ -67,13 +73,13 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         return request.toBuilder().setCommand(command).build();
     }
 
-    private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply) {
+    private CompletableFuture<Response> encodeReply(AdminRequest request, AdminReply reply, Executor encoder) {
         int status = getHttpStatus(request, reply);
         Message body = addWaitingGroups(AdminRoutes.encodeReply(reply));
         String leaderId = String.valueOf(reply.getLeaderNode());
         return CompletableFuture.supplyAsync(
                 () -> Response.createJson(status, body).withHeader(HttpApi.LEADER_HEADER, leaderId),
-                body.getSerializedSize() > MAX_INLINE_REPLY_BYTES ? encoder : Runnable::run);
+                encoder);
     }
 
     /** A coordinator group that waits for recovery cannot answer, so the node adds what it knows by itself. */

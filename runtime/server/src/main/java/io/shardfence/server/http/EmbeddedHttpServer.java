@@ -15,10 +15,12 @@ public final class EmbeddedHttpServer {
 
     public EmbeddedHttpServer(ClusterClient client) {
         channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+        HttpConnections limits = new HttpConnections(() -> 0);
+        QueryGates gates = QueryGates.create(channel.eventLoop(), () -> Runnable::run, limits);
         Router router = new Router(
                 new RequestGuard("", "localhost", null),
-                new AdminHandlers(client, List::of, Runnable::run).createRoutes());
-        HttpServer.addHandlers(channel, new HttpConnection(channel, router));
+                new AdminHandlers(client, List::of, gates).createRoutes());
+        HttpServer.addHandlers(channel, new HttpConnection(channel, router, limits));
     }
 
     public void sendRequest(String method, String path, String body) {

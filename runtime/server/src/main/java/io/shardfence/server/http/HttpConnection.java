@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +8,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -22,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection, one at a time and in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> implements HttpConnections.Connection {
     /** Above the longest request timeout, so that it ends only idle, stalled or abandoned connections. */
     static final int IDLE_TIMEOUT_S = 60;
 
@@ -31,18 +36,39 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Closing a socket with unread input resets it, which could discard the error before the client reads it. */
     private static final long MALFORMED_LINGER_MS = 1_000;
 
+    /** The event loop copies, and perhaps encrypts, what it writes, so a long body takes several turns. */
+    private static final int MAX_WRITE_BYTES = 256 << 10;
+
     private final Channel channel;
     private final Router router;
+    private final HttpConnections connections;
     private final Queue<FullHttpRequest> pendingRequests = new ArrayDeque<>();
     private boolean isAnswering;
+    private boolean isAnsweringCommand;
     private boolean isDraining;
     private boolean isInputClosed;
 
-    HttpConnection(Channel channel, Router router) {
+    HttpConnection(Channel channel, Router router, HttpConnections connections) {
         this.channel = channel;
         this.router = router;
+        this.connections = connections;
         // A client such as netcat closes its output after the request, and still expects the response.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    }
+
+    @Override
+    public boolean isAnsweringCommand() {
+        return isAnsweringCommand;
+    }
+
+    @Override
+    public void close() {
+        // Closing below the TLS handler skips its wait for a client that does not read.
+        channel.unsafe().close(channel.voidPromise());
+    }
+
+    void onBodyBytes(int byteCount) {
+        connections.recordProgress(this, byteCount);
     }
 
     /** Closes the connection as soon as the request in flight, if any, is answered. */
@@ -101,32 +127,49 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         boolean keepAlive = !isMalformed && HttpUtil.isKeepAlive(request);
         String clientHost = channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
         try {
-            router.routeRequest(request, clientHost)
+            router.routeRequest(request, clientHost, () -> isAnsweringCommand = true)
                     .thenAcceptAsync(response -> sendResponse(response, keepAlive, isMalformed), channel.eventLoop());
         } finally {
+            connections.recordProgress(this, -request.content().readableBytes());
             request.release();
         }
     }
 
     private void sendResponse(Response response, boolean keepAlive, boolean isMalformed) {
-        channel.writeAndFlush(encodeResponse(response, keepAlive && !isDraining))
+        isAnsweringCommand = false;
+        connections.recordProgress(this, response.body().length);
+        channel.write(encodeHead(response, keepAlive && !isDraining));
+        writeBody(response.body(), 0, () -> {
+            connections.recordProgress(this, -response.body().length);
+            if (isMalformed) {
+                channel.eventLoop().schedule(() -> channel.close(), MALFORMED_LINGER_MS, TimeUnit.MILLISECONDS);
+            } else if (keepAlive && !isDraining) {
+                isAnswering = false;
+                answerNextRequest();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    private void writeBody(byte[] body, int offset, Runnable onWritten) {
+        int end = Math.min(body.length, offset + MAX_WRITE_BYTES);
+        ByteBuf part = Unpooled.wrappedBuffer(body, offset, end - offset);
+        channel.writeAndFlush(end == body.length ? new DefaultLastHttpContent(part) : new DefaultHttpContent(part))
                 .addListener(write -> {
-                    if (isMalformed) {
-                        channel.eventLoop().schedule(() -> channel.close(), MALFORMED_LINGER_MS, TimeUnit.MILLISECONDS);
-                    } else if (write.isSuccess() && keepAlive && !isDraining) {
-                        isAnswering = false;
-                        answerNextRequest();
-                    } else {
+                    if (!write.isSuccess()) {
                         channel.close();
+                    } else if (end == body.length) {
+                        onWritten.run();
+                    } else {
+                        connections.recordProgress(this, 0);
+                        channel.eventLoop().schedule(() -> writeBody(body, end, onWritten), 0, TimeUnit.MILLISECONDS);
                     }
                 });
     }
 
-    private static FullHttpResponse encodeResponse(Response response, boolean keepAlive) {
-        FullHttpResponse encoded = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body()));
+    private static HttpResponse encodeHead(Response response, boolean keepAlive) {
+        HttpResponse encoded = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
         encoded.headers()
                 .setInt("Content-Length", response.body().length)
                 .set("Connection", keepAlive ? "keep-alive" : "close")

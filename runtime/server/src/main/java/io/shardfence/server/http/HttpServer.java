@@ -13,41 +13,46 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP listener of a coordinator or server. It runs on the node's event loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class HttpServer implements Listener {
-    private static final int MAX_CONNECTIONS = 1_024;
     private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
     private final Router router;
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
+    private final HttpConnections limits;
     private final Channel serverChannel;
     private @Nullable Runnable onDrained;
 
-    private HttpServer(NodeContext context, Router router) {
+    private HttpServer(NodeContext context, Router router, HttpConnections limits) {
+        this.limits = limits;
         this.router = router;
         serverChannel = context.bind(context.node().httpPort(), this::acceptConnection);
     }
 
     /** Opens the node's HTTP port. It blocks, so it must not run on the event loop. */
     public static Listener start(NodeContext context) {
-        // Encoding a large page would delay a stop. Its queue holds at most one task for each connection.
-        Executor encoder = Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-encoder", true));
-        AuditOutbox outbox = new AuditOutbox(context, encoder);
+        HttpConnections limits = new HttpConnections(context.runtime().getEnvironment().scheduler()::getNowMs);
+        // Encoding a page would delay a stop. The gates bound the queues of the encoders.
+        ThreadFactory threads = new DefaultThreadFactory("http-worker", true);
+        QueryGates gates = QueryGates.create(
+                context.runtime().getEventLoop(), () -> Executors.newSingleThreadExecutor(threads), limits);
+        AuditOutbox outbox = new AuditOutbox(context, Executors.newSingleThreadExecutor(threads));
         outbox.sendSavedCommands();
         NodeHandlers nodeHandlers = new NodeHandlers(context, outbox);
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, encoder).createRoutes());
-        routes.add(new ShardChunksHandler(context.client(), encoder).createRoute());
+        routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
+        routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
-        routes.add(new MetricsHandler(context, encoder).createRoute());
-        routes.addAll(StaticHandlers.createRoutes(encoder));
+        routes.add(new MetricsHandler(context, gates.small()).createRoute());
+        routes.addAll(StaticHandlers.createRoutes(gates.small()));
         RequestGuard guard = new RequestGuard(
                 context.clusterFile().clusterId(), context.node().host(), context.security());
-        return new HttpServer(context, new Router(guard, routes));
+        return new HttpServer(context, new Router(guard, routes), limits);
     }
 
     @Override
@@ -59,14 +64,15 @@ public final class HttpServer implements Listener {
     }
 
     private void acceptConnection(Channel channel) {
-        if (connections.size() >= MAX_CONNECTIONS) {
+        HttpConnection connection = new HttpConnection(channel, router, limits);
+        if (!limits.add(connection)) {
             channel.close();
             return;
         }
-        HttpConnection connection = new HttpConnection(channel, router);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> {
             connections.remove(connection);
+            limits.remove(connection);
             finishDrain();
         });
         addHandlers(channel, connection);
@@ -79,7 +85,7 @@ public final class HttpServer implements Listener {
         // The idle handler follows the aggregator, so that only a complete request counts as activity.
         channel.pipeline()
                 .addLast(new HttpServerCodec(limits))
-                .addLast(new RequestAggregator())
+                .addLast(new RequestAggregator(connection::onBodyBytes))
                 .addLast(new IdleStateHandler(0, 0, HttpConnection.IDLE_TIMEOUT_S))
                 .addLast(connection);
     }

@@ -13,30 +13,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Serves the node's metrics, and on the coordinator leader also the cluster's, in the Prometheus text format. */
-record MetricsHandler(NodeContext context, Executor encoder) {
-    private static final long QUERY_TIMEOUT_MS = 2_000;
+record MetricsHandler(NodeContext context, QueryGate gate) {
+    private static final int QUERY_TIMEOUT_MS = 2_000;
 
     Route createRoute() {
-        return new Route("GET", HttpApi.METRICS_PATH, Route.Access.READ_ONLY, request -> collectMetrics());
+        return new Route("GET", HttpApi.METRICS_PATH, Route.Access.READ_ONLY, request -> gate.submitQuery(QUERY_TIMEOUT_MS, this::collectMetrics));
     }
 
-    private CompletableFuture<Response> collectMetrics() {
+    private CompletableFuture<Response> collectMetrics(int timeoutMs, Executor encoder) {
         MetricSet metrics = new MetricSet();
         NodeMetrics.addLogicMetrics(metrics, context);
-        return queryLeader(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()))
+        return queryLeader(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()), timeoutMs)
                 .thenCombineAsync(
-                        queryLeader(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance())),
+                        queryLeader(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()), timeoutMs),
                         (status, shards) -> encodeMetrics(metrics, status, shards),
                         encoder);
     }
 
     /** Returns an empty reply on any node but the coordinator leader, so that one node exports each cluster metric. */
-    private CompletableFuture<AdminReply> queryLeader(AdminRequest.Builder request) {
+    private CompletableFuture<AdminReply> queryLeader(AdminRequest.Builder request, int timeoutMs) {
         if (context.coordinatorNode() == null || context.raftHost().getLeaderCount() == 0) {
             return CompletableFuture.completedFuture(AdminReply.getDefaultInstance());
         }
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
-        context.client().sendAdminRequest(request.build(), QUERY_TIMEOUT_MS, reply::complete);
+        context.client().sendAdminRequest(request.build(), timeoutMs, reply::complete);
         return reply;
     }
 

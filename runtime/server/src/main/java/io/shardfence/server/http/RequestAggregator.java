@@ -5,7 +5,9 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
+import java.util.function.IntConsumer;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.TooLongHttpContentException;
@@ -14,8 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a request's body. It passes an oversized one on as malformed, so that the error is JSON like all others. */
 final class RequestAggregator extends HttpObjectAggregator {
-    RequestAggregator() {
+    private final IntConsumer bodyBytesListener;
+
+    RequestAggregator(IntConsumer bodyBytesListener) {
         super(HttpApi.MAX_BODY_BYTES);
+        this.bodyBytesListener = bodyBytesListener;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        int byteCount = message instanceof HttpContent part ? part.content().readableBytes() : 0;
+        super.channelRead(context, message);
+        bodyBytesListener.accept(byteCount);
     }
 
     @Override

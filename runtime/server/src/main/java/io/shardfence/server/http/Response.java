@@ -16,7 +16,7 @@ record Response(int status, Map<String, String> headers, byte[] body) {
         return new Response(status, Map.of("Content-Type", contentType), body);
     }
 
-    static Response createJson(int status, Message body) {
+    static Response createJson(int status, Object body) {
         return create(status, "application/json", Json.formatBytes(body));
     }
 

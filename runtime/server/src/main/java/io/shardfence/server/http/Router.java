@@ -22,10 +22,13 @@ import org.slf4j.LoggerFactory;
 record Router(RequestGuard guard, List<Route> routes) {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
-    /** The future never completes exceptionally. */
-    CompletableFuture<Response> routeRequest(FullHttpRequest request, String clientHost) {
+    /** No valid one comes near this, and parsing a long one would let readers occupy the event loop. */
+    private static final int MAX_GET_BODY_BYTES = 8 << 10;
+
+    /** The future never completes exceptionally. {@code onCommand} runs if the route is one that changes the cluster. */
+    CompletableFuture<Response> routeRequest(FullHttpRequest request, String clientHost, Runnable onCommand) {
         try {
-            return dispatchRequest(request, clientHost).exceptionally(Router::reportFailure);
+            return dispatchRequest(request, clientHost, onCommand).exceptionally(Router::reportFailure);
         } catch (InvalidInputException e) {
             return completedFuture(Response.createError(OUTCOME_STATUS_INVALID, String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
@@ -33,7 +36,7 @@ record Router(RequestGuard guard, List<Route> routes) {
         }
     }
 
-    private CompletableFuture<Response> dispatchRequest(FullHttpRequest request, String clientHost) {
+    private CompletableFuture<Response> dispatchRequest(FullHttpRequest request, String clientHost, Runnable onCommand) {
         Throwable decodeError = request.decoderResult().cause();
         if (decodeError != null) {
             throw new InvalidInputException("malformed HTTP request: " + decodeError.getMessage());
@@ -47,11 +50,17 @@ record Router(RequestGuard guard, List<Route> routes) {
         String method = request.method().equals(HttpMethod.HEAD)
                 ? "GET"
                 : request.method().name();
+        if (method.equals("GET") && request.content().readableBytes() > MAX_GET_BODY_BYTES) {
+            throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
+        }
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
             Map<String, String> variables = route.path().matchPath(target.rawPath());
             if (variables != null && route.method().equals(method)) {
                 refusal = guard.checkToken(request.headers(), route.access());
+                if (route.access() == Route.Access.OPERATOR) {
+                    onCommand.run();
+                }
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 return refusal != null
                         ? completedFuture(refusal)

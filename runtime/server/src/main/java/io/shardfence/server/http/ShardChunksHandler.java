@@ -1,5 +1,10 @@
 package io.shardfence.server.http;
 
+import java.util.stream.IntStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.shardfence.httpapi.ProtoTrees;
+import java.util.stream.Stream;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.protocol.ChunkSpace;
@@ -18,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Serves the chunks that a shard itself says it owns. No coordinator takes part in the read. */
-record ShardChunksHandler(ClusterClient client, Executor encoder) {
+record ShardChunksHandler(ClusterClient client, QueryGate gate) {
     private static final int MAX_UNMERGED_CHUNKS = 2_000_000;
 
     Route createRoute() {
@@ -29,9 +34,14 @@ record ShardChunksHandler(ClusterClient client, Executor encoder) {
         ShardChunksQuery query = ProtoBinder.STRICT
                 .bindFields(request.parseFields(), ShardChunksQuery.newBuilder())
                 .build();
-        int timeoutMs = RequestTimeouts.getTimeoutMs(query.getTimeoutMs(), false);
+        return gate.submitQuery(
+                RequestTimeouts.getTimeoutMs(query.getTimeoutMs(), false),
+                (timeoutMs, encoder) -> answerQuery(query, timeoutMs, encoder));
+    }
+
+    private CompletableFuture<Response> answerQuery(ShardChunksQuery query, int timeoutMs, Executor encoder) {
         if (query.getShard() < client.getTopology().getShardsCount()) {
-            return readChunks(query, timeoutMs);
+            return readChunks(query, timeoutMs, encoder);
         }
         // This node's topology may predate the shard, so only the coordinator leader can say that it does not exist.
         CompletableFuture<AdminReply> status = new CompletableFuture<>();
@@ -47,11 +57,11 @@ record ShardChunksHandler(ClusterClient client, Executor encoder) {
                     ? CompletableFuture.completedFuture(Response.createError(
                             OutcomeStatus.OUTCOME_STATUS_NOT_FOUND,
                             "there is no shard " + query.getShard() + "; the shard count is " + shardCount))
-                    : readChunks(query, timeoutMs / 2 + 1);
+                    : readChunks(query, timeoutMs / 2 + 1, encoder);
         });
     }
 
-    private CompletableFuture<Response> readChunks(ShardChunksQuery query, int timeoutMs) {
+    private CompletableFuture<Response> readChunks(ShardChunksQuery query, int timeoutMs, Executor encoder) {
         CompletableFuture<QueryResult> result = new CompletableFuture<>();
         client.listChunks(query.getShard(), timeoutMs, result::complete);
         ChunkSpace space = new ChunkSpace(client.getTopology().getChunkCount());
@@ -71,15 +81,18 @@ record ShardChunksHandler(ClusterClient client, Executor encoder) {
                     OutcomeStatus.OUTCOME_STATUS_REJECTED,
                     "the shard owns " + chunkCount + " chunks, more than " + MAX_UNMERGED_CHUNKS + "; add ?merge=true");
         }
-        ShardChunksReply.Builder reply = ShardChunksReply.newBuilder().setShard(query.getShard());
-        for (ChunkRange range : ranges) {
+        // The fields of a ShardChunksReply. Millions of messages in memory at once would lengthen the collector's pauses.
+        Stream<PositionRange> chunks = ranges.stream().flatMap(range -> {
             int step = query.getMerge() ? range.getEnd() - range.getStart() : 1;
-            for (int chunk = range.getStart(); chunk < range.getEnd(); chunk += step) {
-                reply.addChunks(PositionRange.newBuilder()
-                        .setStart(space.getFirstPosition(chunk))
-                        .setEnd(space.getLastPosition(chunk + step - 1)));
-            }
-        }
-        return Response.createJson(200, reply.build());
+            return IntStream.iterate(range.getStart(), chunk -> chunk < range.getEnd(), chunk -> chunk + step)
+                    .mapToObj(chunk -> PositionRange.newBuilder()
+                            .setStart(space.getFirstPosition(chunk))
+                            .setEnd(space.getLastPosition(chunk + step - 1))
+                            .build());
+        });
+        Map<String, @Nullable Object> reply =
+                ProtoTrees.toTree(ShardChunksReply.newBuilder().setShard(query.getShard()).build());
+        reply.put("chunks", chunks);
+        return Response.createJson(200, reply);
     }
 }

@@ -20,25 +20,25 @@ final class StaticHandlers {
 
     private StaticHandlers() {}
 
-    static List<Route> createRoutes(Executor encoder) {
+    static List<Route> createRoutes(QueryGate gate) {
         return List.of(
-                createRoute(new PathTemplate("/"), "text/html", () -> readResource("index.html"), encoder),
-                createRoute(new PathTemplate("/page.css"), "text/css", () -> readResource("page.css"), encoder),
-                createRoute(new PathTemplate("/page.js"), "text/javascript", () -> readResource("page.js"), encoder),
+                createRoute(new PathTemplate("/"), "text/html", () -> readResource("index.html"), gate),
+                createRoute(new PathTemplate("/page.css"), "text/css", () -> readResource("page.css"), gate),
+                createRoute(new PathTemplate("/page.js"), "text/javascript", () -> readResource("page.js"), gate),
                 createRoute(
-                        new PathTemplate("/charts.js"), "text/javascript", () -> readResource("charts.js"), encoder),
+                        new PathTemplate("/charts.js"), "text/javascript", () -> readResource("charts.js"), gate),
                 createRoute(
                         HttpApi.OPENAPI_PATH,
                         "application/json",
                         () -> Json.formatBytes(OpenApi.describeApi()),
-                        encoder));
+                        gate));
     }
 
     private static Route createRoute(
-            PathTemplate path, String contentType, Supplier<byte[]> content, Executor encoder) {
+            PathTemplate path, String contentType, Supplier<byte[]> content, QueryGate gate) {
         Supplier<Response> response = () -> Response.create(200, contentType + "; charset=utf-8", content.get())
                 .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-        return new Route("GET", path, Route.Access.PUBLIC, request -> CompletableFuture.supplyAsync(response, encoder));
+        return new Route("GET", path, Route.Access.PUBLIC, request -> gate.submitQuery(RequestTimeouts.getTimeoutMs(0, false), (timeoutMs, encoder) -> CompletableFuture.supplyAsync(response, encoder)));
     }
 
     private static byte[] readResource(String name) {

@@ -1,12 +1,11 @@
 // Draws the timeline and the load chart. Cluster text is only ever assigned to textContent.
 
 /** @typedef {{kind: string, time_us: number, end_time_us: number, count: number, detail: string}} TimelineEvent */
-/** @typedef {{shard: number, status: string, chunk_count: number, byte_count: number, replicas: string[], live_replica_count: number}} Shard */
+/** @typedef {{shard: number, status: string, chunk_count: number, byte_count: number, spare_replica_count: number}} Shard */
 /** @typedef {{startUs: number, endUs: number}} Interval */
 
-const WIDTH = 1200;
 const CHUNK_COST_BYTES = 64 * 1024;
-const TIMELINE_EVENT_COUNT = 120;
+const MIN_DATE_LABEL_WIDTH = 480;
 
 /** @param {number} byteCount @returns {string} */
 export function formatBytes(byteCount) {
@@ -32,9 +31,9 @@ function createBar(className, [x, y, width, height], tooltip) {
   return createShape('rect', { class: className, x, y, width, height }, createShape('title', {}, tooltip));
 }
 
-/** @param {number} y @param {string} left @param {string} right @returns {SVGElement[]} */
-function createAxisLabels(y, left, right) {
-  return [createShape('text', { x: 0, y }, left), createShape('text', { x: WIDTH, y, 'text-anchor': 'end' }, right)];
+/** @param {number} width @param {number} y @param {string} left @param {string} right @returns {SVGElement[]} */
+function createAxisLabels(width, y, left, right) {
+  return [createShape('text', { x: 0, y }, left), createShape('text', { x: width, y, 'text-anchor': 'end' }, right)];
 }
 
 /** @param {TimelineEvent[]} events @param {number} nowUs @returns {Interval[]} from each stop's OK to the next start */
@@ -54,14 +53,15 @@ function findStopIntervals(events, nowUs) {
   return intervals;
 }
 
-/** @param {Element} chart @param {TimelineEvent[]} allEvents @param {number} statusTimeUs @returns {string} what it shows */
-export function drawTimeline(chart, allEvents, statusTimeUs) {
-  const events = allEvents.slice(-TIMELINE_EVENT_COUNT);
-  const nowUs = Math.max(statusTimeUs, ...events.map((event) => Math.max(event.time_us, event.end_time_us)));
-  const firstUs = events.length ? events[0].time_us : nowUs;
-  const getX = (/** @type {number} */ timeUs) => ((timeUs - firstUs) / Math.max(1, nowUs - firstUs)) * (WIDTH - 2);
+/** @param {Element} chart @param {TimelineEvent[]} allEvents @param {number} statusTimeUs @param {number} windowUs @returns {string} what it shows */
+export function drawTimeline(chart, allEvents, statusTimeUs, windowUs) {
+  const width = chart.clientWidth;
+  const nowUs = Math.max(statusTimeUs, ...allEvents.map((event) => event.end_time_us));
+  const firstUs = Math.max(nowUs - windowUs, allEvents.length ? allEvents[0].time_us : nowUs);
+  const events = allEvents.filter((event) => event.end_time_us >= firstUs);
+  const getX = (/** @type {number} */ timeUs) => (Math.max(0, timeUs - firstUs) / Math.max(1, nowUs - firstUs)) * (width - 2);
   const getWidth = (/** @type {number} */ startUs, /** @type {number} */ endUs) => Math.max(1, getX(endUs) - getX(startUs));
-  const stops = findStopIntervals(events, nowUs);
+  const stops = findStopIntervals(allEvents, nowUs).filter((stop) => stop.endUs >= firstUs);
   const bars = stops.map(({ startUs, endUs }) =>
     createBar('stop', [getX(startUs), 48, getWidth(startUs, endUs), 26], `stopped from ${formatTime(startUs)} to ${formatTime(endUs)}`));
   let commitCount = 0;
@@ -75,26 +75,28 @@ export function drawTimeline(chart, allEvents, statusTimeUs) {
       bars.push(createBar(kind, [getX(timeUs), 0, 2, 18], `${kind} ${detail} at ${formatTime(timeUs)}`));
     }
   }
-  chart.replaceChildren(...bars, ...createAxisLabels(92, formatTime(firstUs), formatTime(nowUs)));
+  const formatLabel = (/** @type {number} */ timeUs) => formatTime(timeUs).slice(width < MIN_DATE_LABEL_WIDTH ? 11 : 0);
+  chart.replaceChildren(...bars, ...createAxisLabels(width, 92, formatLabel(firstUs), formatLabel(nowUs)));
   return `Commits shown: ${commitCount.toLocaleString('en')}. Stops shown: ${stops.length}. Commits during a stop: ${lateCommitCount}.`;
 }
 
-/** @param {Element} chart @param {Shard[]} shards */
+/** @param {Element} chart @param {Shard[]} shards @returns {string} what it shows */
 export function drawLoad(chart, shards) {
-  const [top, height] = [16, 136];
+  const [top, height] = [0, 152];
   const maxLoad = Math.max(1, ...shards.map((shard) => shard.byte_count + shard.chunk_count * CHUNK_COST_BYTES));
-  const step = WIDTH / shards.length;
+  const step = chart.clientWidth / shards.length;
   const width = step > 4 ? step * 0.85 : step;
   const bars = shards.flatMap((shard, index) => {
     const chunkHeight = (height * shard.chunk_count * CHUNK_COST_BYTES) / maxLoad;
     const byteHeight = (height * shard.byte_count) / maxLoad;
     const tooltip = `shard ${shard.shard} (${shard.status}): ${shard.chunk_count} chunks, ${formatBytes(shard.byte_count)}`;
-    const className = shard.live_replica_count < shard.replicas.length ? 'abort' : 'chunks';
+    const className = shard.spare_replica_count < 1 ? 'abort' : 'chunks';
     return [
       createBar(className, [index * step, top + height - chunkHeight, width, chunkHeight + 1], tooltip),
       createBar('bytes', [index * step, top + height - chunkHeight - byteHeight, width, byteHeight], tooltip),
     ];
   });
-  const scale = createShape('text', { x: 0, y: 11 }, `highest load: ${formatBytes(maxLoad)}`);
-  chart.replaceChildren(...bars, scale, ...createAxisLabels(168, 'shard 0', `shard ${shards.length - 1}`));
+  chart.replaceChildren(...bars, ...createAxisLabels(chart.clientWidth, 168, 'shard 0', `shard ${shards.length - 1}`));
+  const fullest = shards.reduce((best, shard) => (shard.byte_count > best.byte_count ? shard : best));
+  return `Fullest: shard ${fullest.shard}, with ${formatBytes(fullest.byte_count)} in ${fullest.chunk_count.toLocaleString('en')} chunks.`;
 }

@@ -1,0 +1,46 @@
+package io.shardfence.cli.monitoring;
+
+import java.util.List;
+import io.shardfence.config.NodeEntry;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.Test;
+import io.shardfence.cli.fixture.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class HealthCommandsTest {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(layout -> layout.setShardCount(2).setChunkCount(8));
+
+    @Test
+    void exitCodesAndRoutesFollowTheReplicasAtOnce() throws Exception {
+        List<String> servers = listNames(NodeEntry.Role.SERVER);
+        cluster.runCli("node", "can-restart", servers.get(0), "--wait").expectExitCode(0);
+        TestCluster.waitUntil("health", () -> cluster.runCli("health").exitCode() == 0);
+        assertThat(cluster.sendGet(servers.get(0), "/v1/health").status()).isEqualTo(200);
+        assertThat(cluster.runCli("node", "can-restart", "typo", "--wait").expectExitCode(3).err()).contains("no node typo");
+
+        cluster.signalNode(servers.get(1), "STOP");
+
+        assertThat(cluster.runCli("node", "can-restart", servers.get(0)).expectExitCode(3).out())
+                .contains("Not safe to restart", servers.get(1));
+        assertThat(cluster.runJson(3, "health").at("/problems/0/reason").asText()).contains(servers.get(1));
+        assertThat(cluster.sendGet(servers.get(0), "/v1/nodes/" + servers.get(0) + "/can-restart").status())
+                .isEqualTo(409);
+        cluster.runCli("node", "can-restart", servers.get(0), "--wait", "--timeout", "1s").expectExitCode(3);
+        cluster.runCli("node", "can-restart", servers.get(1), "--wait").expectExitCode(0);
+
+        cluster.killNode(servers.get(2));
+        TestCluster.waitUntil(
+                "status puts the outage first",
+                () -> cluster.runCli("status").out().startsWith("Health:   unavailable: 2 of 2 shards"));
+        assertThat(cluster.runCli("status").out()).contains("Balanced: no");
+
+        listNames(NodeEntry.Role.COORDINATOR).forEach(cluster::killNode);
+        assertThat(cluster.runCli("health", "--timeout", "1s").expectExitCode(3).out())
+                .contains("the coordinators did not answer");
+    }
+
+    private List<String> listNames(NodeEntry.Role role) {
+        return cluster.getLocalCluster().getClusterFile().getNodes(role).stream().map(NodeEntry::name).toList();
+    }
+}
