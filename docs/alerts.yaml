@@ -2,6 +2,25 @@
 groups:
   - name: shardfence
     rules:
+      - alert: ShardfenceShardUnavailable
+        expr: max(shardfence_unavailable_shards) > 0
+        for: 15s
+        annotations:
+          summary: "{{ $value }} shards cannot acknowledge a write. `shardfence health` says why."
+      - alert: ShardfenceRestoreUnfinished
+        expr: max(shardfence_restore_unfinished) == 1
+        annotations:
+          summary: A restore runs or was interrupted, so the cluster refuses reads, writes and backups.
+      - alert: ShardfenceNoCoordinatorLeader
+        expr: absent(shardfence_term)
+        for: 1m
+        annotations:
+          summary: No coordinator leads, so stop and abort cannot succeed. Reads and writes go on, except on frozen chunks.
+      - alert: ShardfenceNoSpareReplica
+        expr: min by (group) (shardfence_spare_replicas) == 0
+        for: 2m
+        annotations:
+          summary: One more failure or restart halts {{ $labels.group }}. `shardfence health` names the replica that is not usable.
       - alert: ShardfenceHoldForgotten
         expr: max by (hold) (shardfence_hold_age_seconds) > 6 * 3600
         annotations:
@@ -20,13 +39,3 @@ groups:
         expr: shardfence_longest_freeze_seconds > 15
         annotations:
           summary: A chunk on {{ $labels.instance }} serves no reads or writes. Its shard needs the coordinator leader.
-      - alert: ShardfenceNoSpareReplica
-        expr: min by (group) (shardfence_spare_replicas) < 1
-        for: 2m
-        annotations:
-          summary: One more failure or restart halts {{ $labels.group }}.
-      - alert: ShardfenceNoCoordinatorLeader
-        expr: absent(shardfence_term)
-        for: 1m
-        annotations:
-          summary: No coordinator leads, so stop and abort cannot succeed. Reads and writes go on, except on frozen chunks.

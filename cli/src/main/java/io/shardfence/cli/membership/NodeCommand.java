@@ -1,7 +1,7 @@
 package io.shardfence.cli.membership;
 
-import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.ExitCodes;

@@ -26,7 +26,8 @@ public final class ShardCommand extends CommandGroup {
         @Override
         protected int runCommand(AdminClient admin) {
             List<ShardSummary> shards = admin.getShards().getShardsList();
-            Table table = new Table("SHARD", "STATUS", "CHUNKS", "SIZE", "MOVES", "LEADER", "USABLE", "REPLICAS", "PROBLEM");
+            Table table =
+                    new Table("SHARD", "STATUS", "CHUNKS", "SIZE", "MOVES", "LEADER", "USABLE", "REPLICAS", "PROBLEM");
             for (ShardSummary shard : shards) {
                 table.addRow(
                         shard.getShard(),

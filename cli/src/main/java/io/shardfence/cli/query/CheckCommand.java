@@ -1,15 +1,15 @@
 package io.shardfence.cli.query;
 
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
-import io.shardfence.protocol.wire.GroupProblem;
+import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.CheckReply;
+import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Severity;
 import java.util.function.Supplier;
-import io.shardfence.cli.support.Text;
 
 /** A command whose exit code says whether a fresh probe of every group passed. */
 abstract class CheckCommand extends ClusterCommand {

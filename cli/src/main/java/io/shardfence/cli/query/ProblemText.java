@@ -1,9 +1,9 @@
 package io.shardfence.cli.query;
 
-import io.shardfence.protocol.wire.GroupProblem;
-import java.util.List;
-import io.shardfence.protocol.wire.Severity;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.wire.GroupProblem;
+import io.shardfence.protocol.wire.Severity;
+import java.util.List;
 
 /** Describes the problems of groups for a terminal. */
 final class ProblemText {
@@ -17,8 +17,8 @@ final class ProblemText {
         problems.stream()
                 .limit(MAX_LISTED_PROBLEMS)
                 .forEach(problem -> text.append("\n  ")
-                        .append(Text.escapeUnprintable(
-                                problem.getGroup() + " " + describeSeverity(problem.getSeverity()) + ": " + problem.getReason())));
+                        .append(Text.escapeUnprintable(problem.getGroup() + " "
+                                + describeSeverity(problem.getSeverity()) + ": " + problem.getReason())));
         if (totalCount > MAX_LISTED_PROBLEMS) {
             text.append("\n  and " + (totalCount - MAX_LISTED_PROBLEMS) + " more; `shard list` shows every shard");
         }

@@ -10,6 +10,7 @@ import io.shardfence.cli.support.OutcomeText;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
@@ -73,6 +74,10 @@ public final class StatusCommand extends ClusterCommand {
     }
 
     private static String describeHealth(StatusReply status) {
+        String problems = ProblemText.describeProblems(status.getProblemsList(), status.getProblemCount());
+        if (Restores.isUnfinished(status.getRestore())) {
+            return "unavailable: a restore is unfinished" + problems;
+        }
         if (status.getProblemCount() == 0) {
             return "every replica is usable";
         }
@@ -80,7 +85,16 @@ public final class StatusCommand extends ClusterCommand {
                 ? "unavailable: " + status.getUnavailableShardCount() + " of " + status.getShardCount()
                         + " shards cannot acknowledge a write"
                 : "degraded: unusable replicas in " + Text.formatCount(status.getProblemCount(), "group");
-        return summary + ProblemText.describeProblems(status.getProblemsList(), status.getProblemCount());
+        return summary + problems;
+    }
+
+    private static String describeSnapshotSafety(StatusReply status) {
+        if (status.getHoldsList().stream().noneMatch(Hold::getAcknowledged)) {
+            return "not yet safe to snapshot";
+        }
+        return status.getServingShardCount() < status.getShardCount() || Restores.isUnfinished(status.getRestore())
+                ? "in effect, but not every shard can serve a snapshot"
+                : "safe to snapshot";
     }
 
     private String describeStatus(StatusReply status) {
@@ -99,9 +113,7 @@ public final class StatusCommand extends ClusterCommand {
         if (status.getHoldsCount() == 0) {
             text.add("Holds:    none");
         } else {
-            boolean isSafe = status.getHoldsList().stream().anyMatch(Hold::getAcknowledged);
-            text.add("Holds:    " + status.getHoldsCount()
-                            + (isSafe ? ", safe to snapshot" : ", not yet safe to snapshot"))
+            text.add("Holds:    " + status.getHoldsCount() + ", " + describeSnapshotSafety(status))
                     .add(HoldText.describeHolds(status.getHoldsList(), status.getTimeUs(), this::formatCommand));
         }
         if (status.getActiveJobsCount() > 0) {

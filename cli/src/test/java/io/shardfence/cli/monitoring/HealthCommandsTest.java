@@ -1,15 +1,17 @@
 package io.shardfence.cli.monitoring;
 
-import java.util.List;
-import io.shardfence.config.NodeEntry;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.Test;
-import io.shardfence.cli.fixture.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.NodeEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 class HealthCommandsTest {
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(layout -> layout.setShardCount(2).setChunkCount(8));
+    final TestCluster cluster =
+            new TestCluster(layout -> layout.setShardCount(2).setChunkCount(8));
 
     @Test
     void exitCodesAndRoutesFollowTheReplicasAtOnce() throws Exception {
@@ -17,16 +19,24 @@ class HealthCommandsTest {
         cluster.runCli("node", "can-restart", servers.get(0), "--wait").expectExitCode(0);
         TestCluster.waitUntil("health", () -> cluster.runCli("health").exitCode() == 0);
         assertThat(cluster.sendGet(servers.get(0), "/v1/health").status()).isEqualTo(200);
-        assertThat(cluster.runCli("node", "can-restart", "typo", "--wait").expectExitCode(3).err()).contains("no node typo");
+        assertThat(cluster.runCli("node", "can-restart", "typo", "--wait")
+                        .expectExitCode(3)
+                        .err())
+                .contains("no node typo");
 
         cluster.signalNode(servers.get(1), "STOP");
 
-        assertThat(cluster.runCli("node", "can-restart", servers.get(0)).expectExitCode(3).out())
+        assertThat(cluster.runCli("node", "can-restart", servers.get(0))
+                        .expectExitCode(3)
+                        .out())
                 .contains("Not safe to restart", servers.get(1));
-        assertThat(cluster.runJson(3, "health").at("/problems/0/reason").asText()).contains(servers.get(1));
-        assertThat(cluster.sendGet(servers.get(0), "/v1/nodes/" + servers.get(0) + "/can-restart").status())
+        assertThat(cluster.runJson(3, "health").at("/problems/0/reason").asText())
+                .contains(servers.get(1));
+        assertThat(cluster.sendGet(servers.get(0), "/v1/nodes/" + servers.get(0) + "/can-restart")
+                        .status())
                 .isEqualTo(409);
-        cluster.runCli("node", "can-restart", servers.get(0), "--wait", "--timeout", "1s").expectExitCode(3);
+        cluster.runCli("node", "can-restart", servers.get(0), "--wait", "--timeout", "1s")
+                .expectExitCode(3);
         cluster.runCli("node", "can-restart", servers.get(1), "--wait").expectExitCode(0);
 
         cluster.killNode(servers.get(2));
@@ -41,6 +51,8 @@ class HealthCommandsTest {
     }
 
     private List<String> listNames(NodeEntry.Role role) {
-        return cluster.getLocalCluster().getClusterFile().getNodes(role).stream().map(NodeEntry::name).toList();
+        return cluster.getLocalCluster().getClusterFile().getNodes(role).stream()
+                .map(NodeEntry::name)
+                .toList();
     }
 }

@@ -46,6 +46,8 @@ class OpenApiTest {
         sendPost(200, "/v1/restore/begin", "{'id':'r1','backup':'b','source':'/backups/b'}");
         sendPost(409, "/v1/restore/finish", "{'id':'r2','version':7}");
         sendPost(200, "/v1/restore/abandon", "{'id':'r3','version':1}");
+        TestCluster.waitUntil(
+                "the new shard", () -> cluster.getAdmin().checkHealth().getOk());
         for (Map.Entry<String, JsonNode> path : description.get("paths").properties()) {
             if (path.getValue().has("get")) {
                 String query = path.getKey().equals("/v1/routes") ? "?start=0&end=12" : "";
@@ -87,7 +89,7 @@ class OpenApiTest {
                 .validate(json, InputFormat.JSON);
     }
 
-    private static String expandPath(String template) {
-        return template.replace("{shard}", "0").replaceAll("\\{\\w+}", "j");
+    private String expandPath(String template) {
+        return template.replace("{shard}", "0").replace("{node}", nodeName).replaceAll("\\{\\w+}", "j");
     }
 }

@@ -1,14 +1,11 @@
 package io.shardfence.cli.monitoring;
 
-import io.shardfence.cli.fixture.Browser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.cli.fixture.Browser;
 import io.shardfence.cli.fixture.TestCluster;
-import io.shardfence.cli.fixture.Tools;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.AutoClose;
@@ -37,7 +34,8 @@ class WebPageTest {
         cluster.getAdmin().reshard("spread", "0%..25%", List.of(1, 2));
         long commitCount = cluster.getAdmin().getStatus().getMovesCommitted();
 
-        browser.openPage(getPageUrl(cluster.getLocalCluster().getClusterFile().nodes().get(0).name()));
+        browser.openPage(getPageUrl(
+                cluster.getLocalCluster().getClusterFile().nodes().get(0).name()));
         Document page = browser.waitForElement("#data:not(.stale) #holds td:matchesOwn(^safe$)");
 
         assertThat(page.select("#error[hidden]")).hasSize(1);
@@ -73,7 +71,8 @@ class WebPageTest {
                 .contains("no leader reports; " + cluster.getFirstServer().name() + " is unreachable");
 
         browser.evaluateScript("sessionStorage.setItem('shardfence-token', '\\u201cpasted\\u201d')");
-        assertThat(browser.waitForElement("#login:not([hidden])").select("#data[hidden]")).hasSize(1);
+        assertThat(browser.waitForElement("#login:not([hidden])").select("#data[hidden]"))
+                .hasSize(1);
     }
 
     private String getPageUrl(String node) {

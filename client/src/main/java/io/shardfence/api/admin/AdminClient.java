@@ -1,8 +1,5 @@
 package io.shardfence.api.admin;
 
-import io.shardfence.protocol.wire.CanRestartQuery;
-import io.shardfence.protocol.wire.CheckReply;
-import io.shardfence.protocol.wire.ClusterHealthQuery;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -14,6 +11,9 @@ import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.protocol.wire.CanRestartQuery;
+import io.shardfence.protocol.wire.CheckReply;
+import io.shardfence.protocol.wire.ClusterHealthQuery;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.DrainCommand;
@@ -205,7 +205,8 @@ public final class AdminClient implements AutoCloseable {
 
     /** Probes every group. The reply is ok only if each keeps a usable quorum without {@code node}. */
     public CheckReply checkRestart(String node) {
-        return runQuery(AdminRequest.newBuilder().setCanRestart(CanRestartQuery.newBuilder().setNode(node)))
+        return runQuery(AdminRequest.newBuilder()
+                        .setCanRestart(CanRestartQuery.newBuilder().setNode(node)))
                 .getCanRestart();
     }
 

@@ -1,10 +1,10 @@
 package io.shardfence.coordinator;
 
-import io.shardfence.coordinator.monitor.HealthProber;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.leader.LeaderContext;
 import io.shardfence.coordinator.leader.Proposer;
+import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.request.LocalReplica;
@@ -131,7 +131,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         if (state != null) {
             LOG.info("leading the coordinator group: term={} map_version={}", term, state.getMapVersion());
             leader = new Leader(
-                    new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()), host.prober());
+                    new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()),
+                    host.prober());
             leader.start();
         } else if (initializationTerm != term) {
             CoordinatorAction initialize =

@@ -1,7 +1,7 @@
 package io.shardfence.coordinator;
 
-import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.leader.Leader;
+import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.monitor.ServerLinks;
@@ -141,7 +141,10 @@ public final class CoordinatorNode implements Endpoint {
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> onReport(peer, message.getShardReport());
             case SERVER_HEARTBEAT -> onHeartbeat(peer, message.getServerHeartbeat(), false);
-            case HEALTH_PROBE_REPLY -> prober.onReply(message.getHealthProbeReply().getRoundId(), message.getHealthProbeReply().getHealth());
+            case HEALTH_PROBE_REPLY ->
+                prober.onReply(
+                        message.getHealthProbeReply().getRoundId(),
+                        message.getHealthProbeReply().getHealth());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }

@@ -1,11 +1,11 @@
 package io.shardfence.protocol;
 
-import java.util.stream.Collectors;
-import java.util.function.IntPredicate;
-import java.util.List;
-import java.util.function.IntFunction;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Tells an operator why a replica waits for its peers, and what ends the wait. */
 public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnownToRun) {
@@ -25,7 +25,8 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
     private String describeRemedy(int node, WaitingReplica waiting) {
         List<Integer> silent = waiting.getSilentNodesList();
         List<Integer> empty = waiting.getEmptyNodesList();
-        List<Integer> stopped = silent.stream().filter(peer -> !isKnownToRun.test(peer)).toList();
+        List<Integer> stopped =
+                silent.stream().filter(peer -> !isKnownToRun.test(peer)).toList();
         List<Integer> unanswering = waiting.getMissingNodesList().stream()
                 .filter(peer -> !stopped.contains(peer) && !empty.contains(peer))
                 .toList();
@@ -49,7 +50,8 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                     + " goes on from the remaining replica, and may lose acknowledged data";
         }
         return waiting.getGroup() == Groups.COORDINATOR && empty.contains(node)
-                ? "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise " + remedy
+                ? "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise "
+                        + remedy
                 : remedy + ". If they are lost, restore a backup into a new cluster";
     }
 

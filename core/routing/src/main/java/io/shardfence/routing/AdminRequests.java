@@ -1,7 +1,7 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;

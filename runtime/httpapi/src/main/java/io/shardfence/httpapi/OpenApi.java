@@ -1,11 +1,11 @@
 package io.shardfence.httpapi;
 
-import io.shardfence.protocol.wire.CheckReply;
 import static io.shardfence.httpapi.JsonSchemas.createObject;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.ErrorReply;

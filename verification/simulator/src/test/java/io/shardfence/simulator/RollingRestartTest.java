@@ -1,32 +1,32 @@
 package io.shardfence.simulator;
 
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CanRestartQuery;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
-import io.shardfence.simulator.cluster.ClusterShape;
-import io.shardfence.fakes.Commands;
-import io.shardfence.routing.DataResult;
-import io.shardfence.simulator.cluster.Draws;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.shardfence.checker.OperationType;
-import io.shardfence.simulator.workload.OperatorClient;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
-import java.util.random.RandomGenerator;
+import io.shardfence.routing.DataResult;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
-
 import io.shardfence.simulator.cluster.Timeline;
+import io.shardfence.simulator.workload.OperatorClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A script that kills a node as soon as {@code can-restart} allows it, and never waits for anything else. */
 class RollingRestartTest {
@@ -56,7 +56,8 @@ class RollingRestartTest {
                     .as("the writes while %s is down", node)
                     .noneMatch(DataResult::isFailure);
             simulation.requireOutcome(Commands.createStop("stop-" + restart, "default", true), OUTCOME_STATUS_OK);
-            simulation.requireOutcome(Commands.createStartByStopId("start-" + restart, "stop-" + restart), OUTCOME_STATUS_OK);
+            simulation.requireOutcome(
+                    Commands.createStartByStopId("start-" + restart, "stop-" + restart), OUTCOME_STATUS_OK);
 
             // As with a service manager, the script goes on before the process runs, and the process recovers slowly.
             long delayMs = Draws.drawLogUniform(random, 1, 3_000);
@@ -101,22 +102,35 @@ class RollingRestartTest {
 
     private void startCluster(int seed, RandomGenerator random) {
         ClusterShape shape = new ClusterShape(
-                Draws.pickInt(random, 3, 5), 5, 4, 3, 32, 1, 4, false, 256, 4_096, RaftOptions.DEFAULT.withLimits(RaftLimits.TINY));
+                Draws.pickInt(random, 3, 5),
+                5,
+                4,
+                3,
+                32,
+                1,
+                4,
+                false,
+                256,
+                4_096,
+                RaftOptions.DEFAULT.withLimits(RaftLimits.TINY));
         simulation = new Simulation(seed, shape, RuleSet.PRODUCTION, 32);
         cluster = simulation.getCluster();
-        cluster.getAllNodes().forEach(node -> node.getDisk().setSyncDelayUs(100, Draws.drawLogUniform(random, 200, 50_000)));
+        cluster.getAllNodes()
+                .forEach(node -> node.getDisk().setSyncDelayUs(100, Draws.drawLogUniform(random, 200, 50_000)));
         simulation.startCluster();
     }
 
     private void removeServer(SimulatedNode node) {
-        ChangeNodeCommand.Builder change = ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName());
+        ChangeNodeCommand.Builder change =
+                ChangeNodeCommand.newBuilder().setRemove(node.getInfo().getName());
         simulation.requireOutcome(Commands.createNodeChange("remove", change), OUTCOME_STATUS_OK);
     }
 
     /** A node that has left the cluster meanwhile is not found, and may be killed too. */
     private Optional<String> findObjection(SimulatedNode node) {
-        AdminRequest.Builder request =
-                AdminRequest.newBuilder().setCanRestart(CanRestartQuery.newBuilder().setNode(node.getInfo().getName()));
+        AdminRequest.Builder request = AdminRequest.newBuilder()
+                .setCanRestart(
+                        CanRestartQuery.newBuilder().setNode(node.getInfo().getName()));
         AdminReply reply = simulation.requireReply(
                 callback -> simulation.getOperator().sendRequest(request, OperatorClient.MAX_TIMEOUT_MS, callback));
         return reply.getCanRestart().getOk() || !cluster.getMembers().contains(node)

@@ -1,34 +1,35 @@
 package io.shardfence.simulator;
 
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.ClusterHealthQuery;
-import io.shardfence.simulator.cluster.ClusterShape;
-import io.shardfence.fakes.Commands;
-import java.util.function.Consumer;
-import io.shardfence.routing.DataResult;
-import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.wire.GroupProblem;
-import java.util.stream.IntStream;
-import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.MovePhase;
-import io.shardfence.checker.OperationType;
-import io.shardfence.simulator.workload.OperatorClient;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.raft.RaftLimits;
-import io.shardfence.raft.RaftOptions;
-import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.protocol.wire.Severity;
 import io.shardfence.protocol.wire.ShardsQuery;
 import io.shardfence.protocol.wire.ShardsReply;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.WaitingGroup;
+import io.shardfence.raft.RaftLimits;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.DataResult;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
-import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.simulator.workload.OperatorClient;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.shardfence.protocol.wire.WaitingGroup;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 
 /** What status, the shard list and the health check say about two shards on the servers 4, 5 and 6. */
 class StatusTruthTest {
@@ -97,7 +98,9 @@ class StatusTruthTest {
         cluster.getScheduler().runFor(SETTLING_MS);
 
         assertThat(readShards().getSpareCoordinatorCount()).isZero();
-        assertThat(checkHealth().getProblemsList()).extracting(GroupProblem::getGroup).containsExactly("coordinator");
+        assertThat(checkHealth().getProblemsList())
+                .extracting(GroupProblem::getGroup)
+                .containsExactly("coordinator");
     }
 
     @Test
@@ -118,9 +121,11 @@ class StatusTruthTest {
     @Test
     void drainingStopIsNotCalledStopped() {
         simulation.requireOutcome(Commands.createReshard("job", "0%..25%", 1), OUTCOME_STATUS_OK);
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> message.getDirective().getCopiesList().stream()
-                .noneMatch(copy -> copy.getPhase() == MovePhase.MOVE_PHASE_COMMITTED));
-        simulation.waitUntil("the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> message.getDirective().getCopiesList().stream()
+                        .noneMatch(copy -> copy.getPhase() == MovePhase.MOVE_PHASE_COMMITTED));
+        simulation.waitUntil(
+                "the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
         simulation.requireOutcome(Commands.createStop("stop"), OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
 
         assertThat(simulation.readStatus().getIdleReason())
@@ -132,7 +137,8 @@ class StatusTruthTest {
         crashNodes(5, 6);
         startNodes(5);
 
-        assertRemedies(remedy -> assertThat(remedy).startsWith("start server-6;").contains("--trust-disks"));
+        assertRemedies(
+                remedy -> assertThat(remedy).startsWith("start server-6;").contains("--trust-disks"));
         assertTrustingDisksResumesWrites();
     }
 
@@ -183,7 +189,9 @@ class StatusTruthTest {
         assertThat(simulation.readStatus().getDownNodesList()).isEmpty();
         CheckReply health = checkHealth();
         assertThat(health.getOk()).isFalse();
-        assertThat(health.getProblemsList()).hasSize(2).allMatch(problem -> problem.getReason().contains(reason));
+        assertThat(health.getProblemsList())
+                .hasSize(2)
+                .allMatch(problem -> problem.getReason().contains(reason));
     }
 
     private void assertRemedies(Consumer<String> requirements) {
@@ -194,8 +202,11 @@ class StatusTruthTest {
     }
 
     private void assertTrustingDisksResumesWrites() {
-        cluster.getMembers().stream().filter(SimulatedNode::isRunning).forEach(node -> node.getRaftHost().trustDisks());
-        assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
+        cluster.getMembers().stream()
+                .filter(SimulatedNode::isRunning)
+                .forEach(node -> node.getRaftHost().trustDisks());
+        assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
     }
 
     private void runWrites() {
@@ -221,11 +232,13 @@ class StatusTruthTest {
     }
 
     private ShardsReply readShards() {
-        return runQuery(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance())).getShards();
+        return runQuery(AdminRequest.newBuilder().setShards(ShardsQuery.getDefaultInstance()))
+                .getShards();
     }
 
     private CheckReply checkHealth() {
-        return runQuery(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance())).getClusterHealth();
+        return runQuery(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance()))
+                .getClusterHealth();
     }
 
     private AdminReply runQuery(AdminRequest.Builder request) {

@@ -1,22 +1,23 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.function.IntFunction;
-import java.util.ArrayList;
-import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.Groups;
-import java.util.List;
+import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.MemberHealth;
-import org.jspecify.annotations.Nullable;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.Severity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one Raft group can do now.
  *
  * @param outage why the group serves nothing, or null
  */
-record GroupCondition(int group, List<MemberHealth> members, @Nullable String outage) {
+record GroupCondition(
+        int group, List<MemberHealth> members, @Nullable String outage) {
     boolean isServing() {
         return outage == null;
     }
@@ -26,7 +27,11 @@ record GroupCondition(int group, List<MemberHealth> members, @Nullable String ou
     }
 
     int getUsableCount() {
-        return isServing() ? (int) members.stream().filter(member -> member.getVoter() && isUsable(member)).count() : 0;
+        return isServing()
+                ? (int) members.stream()
+                        .filter(member -> member.getVoter() && isUsable(member))
+                        .count()
+                : 0;
     }
 
     int getSpareCount() {
@@ -38,7 +43,10 @@ record GroupCondition(int group, List<MemberHealth> members, @Nullable String ou
     }
 
     List<Integer> listVoters() {
-        return members.stream().filter(MemberHealth::getVoter).map(MemberHealth::getNode).toList();
+        return members.stream()
+                .filter(MemberHealth::getVoter)
+                .map(MemberHealth::getNode)
+                .toList();
     }
 
     /**
@@ -48,11 +56,15 @@ record GroupCondition(int group, List<MemberHealth> members, @Nullable String ou
      */
     boolean keepsQuorumWithout(int node, List<Integer> targetVoters) {
         List<Integer> voters = listVoters();
-        List<Integer> union = Stream.concat(voters.stream(), targetVoters.stream()).distinct().toList();
-        List<Integer> promoted = Stream.concat(voters.stream(), Stream.of(node).filter(union::contains)).distinct().toList();
+        List<Integer> union =
+                Stream.concat(voters.stream(), targetVoters.stream()).distinct().toList();
+        List<Integer> promoted = Stream.concat(voters.stream(), Stream.of(node).filter(union::contains))
+                .distinct()
+                .toList();
         return isAvailable()
                 && (!union.contains(node)
-                        || Stream.of(voters, promoted, union, targetVoters).allMatch(nodes -> hasQuorumWithout(node, nodes)));
+                        || Stream.of(voters, promoted, union, targetVoters)
+                                .allMatch(nodes -> hasQuorumWithout(node, nodes)));
     }
 
     GroupProblem describeProblem(IntFunction<String> nodeNames) {
@@ -64,7 +76,8 @@ record GroupCondition(int group, List<MemberHealth> members, @Nullable String ou
         }
         members.stream()
                 .filter(member -> !isUsable(member))
-                .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member.getState())));
+                .forEach(member ->
+                        reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member.getState())));
         Severity severity = !isAvailable()
                 ? Severity.SEVERITY_UNAVAILABLE
                 : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
@@ -80,7 +93,8 @@ record GroupCondition(int group, List<MemberHealth> members, @Nullable String ou
         long usableCount = futureVoters.stream()
                 .filter(voter -> voter != node
                         && members.stream()
-                                .noneMatch(member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
+                                .noneMatch(
+                                        member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
                 .count();
         return usableCount >= Groups.getQuorumSize(futureVoters.size());
     }

@@ -1,30 +1,31 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.monitor.HealthProber;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CheckReply;
-import io.shardfence.coordinator.state.ClusterState;
-import java.util.Comparator;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.GroupProblem;
-import io.shardfence.protocol.Groups;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.shardfence.protocol.wire.MemberHealth;
-import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.ReplicaState;
-import java.util.Set;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the groups, for {@code status} from the recent heartbeats, and for the checks from a round of probes. */
 record HealthQueries(LeaderContext context, HealthProber prober) {
@@ -40,7 +41,9 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
             ReplicaState.REPLICA_STATE_SHUTTING_DOWN);
 
     List<GroupCondition> assessShards() {
-        return context.state().getTopology().getShardsList().stream().map(this::assessRecently).toList();
+        return context.state().getTopology().getShardsList().stream()
+                .map(this::assessRecently)
+                .toList();
     }
 
     GroupCondition assessCoordinators() {
@@ -75,7 +78,11 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
         if (context.state().isRolledBack()) {
             return reply.setOk(false).setSummary(ClusterState.ROLLBACK_REASON);
         }
-        long unavailableCount = failing.stream().filter(group -> !group.isAvailable()).count();
+        if (context.state().restores.isUnfinished()) {
+            return reply.setOk(false).setSummary(Restores.UNFINISHED_REASON);
+        }
+        long unavailableCount =
+                failing.stream().filter(group -> !group.isAvailable()).count();
         return reply.setSummary(
                 failing.isEmpty()
                         ? "every shard serves and has a usable spare replica"
@@ -120,11 +127,12 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
             return assessGroup(id, null);
         }
         GroupHealth.Builder health = Objects.requireNonNullElseGet(
-                        context.liveness().findGroupHealth(id), () -> presumeQuorum(shard, leaderNode))
+                context.liveness().findGroupHealth(id), () -> presumeQuorum(shard, leaderNode))
                 .toBuilder();
         // The heartbeat may come from a leader that has died since.
         health.getMembersBuilderList().stream()
-                .filter(member -> member.getNode() != leaderNode && !context.liveness().isConnected(member.getNode()))
+                .filter(member ->
+                        member.getNode() != leaderNode && !context.liveness().isConnected(member.getNode()))
                 .forEach(member -> member.setState(ReplicaState.REPLICA_STATE_UNREACHABLE));
         return assessGroup(id, health.build());
     }
@@ -152,12 +160,16 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
                     .toList();
             return new GroupCondition(group, members, "no leader reports");
         }
-        List<MemberHealth> voters = health.getMembersList().stream().filter(MemberHealth::getVoter).toList();
-        long responsiveCount = voters.stream().filter(voter -> RESPONSIVE_STATES.contains(voter.getState())).count();
+        List<MemberHealth> voters =
+                health.getMembersList().stream().filter(MemberHealth::getVoter).toList();
+        long responsiveCount = voters.stream()
+                .filter(voter -> RESPONSIVE_STATES.contains(voter.getState()))
+                .count();
         String outage = null;
         if (responsiveCount < Groups.getQuorumSize(voters.size())) {
             outage = "its leader has no quorum";
-        } else if (group != Groups.COORDINATOR && context.reports().getReport(group).getSequence() == 0) {
+        } else if (group != Groups.COORDINATOR
+                && context.reports().getReport(group).getSequence() == 0) {
             outage = "it is forming";
         }
         return new GroupCondition(group, health.getMembersList(), outage);
@@ -181,6 +193,10 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
     }
 
     private static MemberHealth createVoter(int node, ReplicaState state) {
-        return MemberHealth.newBuilder().setNode(node).setVoter(true).setState(state).build();
+        return MemberHealth.newBuilder()
+                .setNode(node)
+                .setVoter(true)
+                .setState(state)
+                .build();
     }
 }

@@ -1,17 +1,17 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.monitor.HealthProber;
-import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.Queries;
-import java.util.function.Supplier;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
+import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BeginTerm;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinator does as the leader of one term. It holds no state that a safety rule depends on. */

@@ -1,10 +1,10 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.AdminReply;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import org.jspecify.annotations.Nullable;
+import io.shardfence.protocol.wire.AdminReply;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one page of a stored list from short parts. A part is a reply whose field {@code next} is a cursor. */
 final class PageBuilder implements QueryTask {
@@ -28,8 +28,10 @@ final class PageBuilder implements QueryTask {
 
     @Override
     public AdminReply.@Nullable Builder runStep() {
-        AdminReply reply = partReader.apply(cursor, Math.min(remainingCount, partSize)).build();
-        FieldDescriptor kind = AdminReply.getDescriptor().findFieldByNumber(reply.getKindCase().getNumber());
+        AdminReply reply =
+                partReader.apply(cursor, Math.min(remainingCount, partSize)).build();
+        FieldDescriptor kind =
+                AdminReply.getDescriptor().findFieldByNumber(reply.getKindCase().getNumber());
         Message part = (Message) reply.getField(kind);
         FieldDescriptor next = part.getDescriptorForType().findFieldByName("next");
         page.getFieldBuilder(kind).clearField(next).mergeFrom(part);

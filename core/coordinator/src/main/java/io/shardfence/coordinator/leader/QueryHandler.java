@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.HistoryQuery;
-import io.shardfence.protocol.wire.HistoryReply;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobsReply;
 import io.shardfence.protocol.wire.MapQuery;
@@ -19,8 +18,8 @@ import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.protocol.wire.TimelineReply;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** Answers queries from the applied state, once a quorum has confirmed that it is current. */
 record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs) {
@@ -46,8 +45,10 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
             case MAP -> () -> reply.setMap(listChunks(request.getMap()));
             case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
             case AUDIT -> listRecords(request.getAudit(), this::listCommands);
-            case RULES -> () -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
-            case TIMELINE -> () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
+            case RULES ->
+                () -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
+            case TIMELINE ->
+                () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
             case COMMAND, STEP_DOWN, ROUTE_PAGE, TOPOLOGY, CLUSTER_HEALTH, CAN_RESTART, KIND_NOT_SET ->
                 throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
         };
@@ -73,7 +74,8 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
 
     private AdminReply.Builder listJobs(String cursor, int limit) {
         List<Job> part = context.state().jobs.listJobs(getFirstIndex(cursor), limit);
-        JobsReply.Builder reply = JobsReply.newBuilder().addAllJobs(part.stream().map(jobs::describeJob).toList());
+        JobsReply.Builder reply = JobsReply.newBuilder()
+                .addAllJobs(part.stream().map(jobs::describeJob).toList());
         findNextCursor(cursor, part.size(), context.state().jobs.getCount()).ifPresent(reply::setNext);
         return AdminReply.newBuilder().setJobs(reply);
     }

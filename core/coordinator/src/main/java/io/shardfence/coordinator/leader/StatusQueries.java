@@ -1,19 +1,16 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.AdminReply;
-import io.shardfence.protocol.Groups;
-import io.shardfence.protocol.wire.Hold;
-import java.util.Iterator;
-import java.util.List;
-import io.shardfence.protocol.wire.MovesQuery;
-import java.util.stream.Stream;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MoveSummary;
+import io.shardfence.protocol.wire.MovesQuery;
 import io.shardfence.protocol.wire.MovesReply;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeSummary;
@@ -24,12 +21,20 @@ import io.shardfence.protocol.wire.ShardsReply;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Describes the cluster, its shards and its moves, from applied state and the latest reports. */
 record StatusQueries(
-        LeaderContext context, HealthQueries health, MoveTracker moves, DirectiveSender directives, Balancer balancer, JobQueries jobs) {
+        LeaderContext context,
+        HealthQueries health,
+        MoveTracker moves,
+        DirectiveSender directives,
+        Balancer balancer,
+        JobQueries jobs) {
     private static final int MAX_WAITING_GROUP_COUNT = 1000;
     private static final int MAX_NAMED_SHARD_COUNT = 10;
     private static final int MOVES_PER_STEP = 1_024;
@@ -39,8 +44,11 @@ record StatusQueries(
         ClusterState state = context.state();
         Topology topology = state.getTopology();
         List<GroupCondition> shards = health.assessShards();
-        int servingCount = (int) shards.stream().filter(GroupCondition::isServing).count();
-        int unavailableCount = (int) shards.stream().filter(shard -> !shard.isAvailable()).count();
+        int servingCount =
+                (int) shards.stream().filter(GroupCondition::isServing).count();
+        int unavailableCount = (int) shards.stream()
+                .filter(shard -> !shard.isAvailable() || state.restores.isUnfinished())
+                .count();
         List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
                 .filter(group -> !group.isAvailable() || group.hasUnusableMember())
                 .toList();
@@ -88,7 +96,8 @@ record StatusQueries(
 
     ShardsReply describeShards() {
         Topology topology = context.state().getTopology();
-        ShardsReply.Builder reply = ShardsReply.newBuilder().setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
+        ShardsReply.Builder reply = ShardsReply.newBuilder()
+                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
         List<GroupCondition> conditions = health.assessShards();
         Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
         for (ShardInfo shard : topology.getShardsList()) {
@@ -145,8 +154,8 @@ record StatusQueries(
             return blockedFormation;
         }
         if (status.getUnavailableShardCount() > 0) {
-            return Optional.of(status.getUnavailableShardCount() + " of " + status.getShardCount()
-                    + " shards are unavailable");
+            return Optional.of(
+                    status.getUnavailableShardCount() + " of " + status.getShardCount() + " shards are unavailable");
         }
         if (status.getHoldsCount() > 0) {
             return Optional.of(explainHolds(status.getHoldsList()));
@@ -201,7 +210,8 @@ record StatusQueries(
                         shard.getReplicasList().stream().map(this::getNodeName).toList())
                 .setLiveReplicaCount(condition.getUsableCount())
                 .setSpareReplicaCount(condition.getSpareCount())
-                .setAvailable(condition.isAvailable())
+                .setAvailable(
+                        condition.isAvailable() && !context.state().restores.isUnfinished())
                 .setMovesInFlight((int) directives.getCopies(id).stream()
                         .filter(tracked -> tracked.copy.holdsSlot())
                         .count());

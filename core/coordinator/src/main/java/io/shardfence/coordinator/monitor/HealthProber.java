@@ -1,21 +1,21 @@
 package io.shardfence.coordinator.monitor;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.env.Environment;
-import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.Groups;
-import io.shardfence.protocol.wire.HealthProbe;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.HealthProbe;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.RaftHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.shardfence.raft.RaftHost;
-import java.util.function.Supplier;
-import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.wire.Topology;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Has every group's leader probe its members, in rounds that concurrent checks share. See journal/health-checks.md. */
 public final class HealthProber {
@@ -44,7 +44,8 @@ public final class HealthProber {
             List<Consumer<Map<Integer, GroupHealth>>> checks,
             Map<Integer, GroupHealth> results) {}
 
-    public HealthProber(Environment env, ShardReports reports, Supplier<Topology> topology, Supplier<RaftHost> raftHost) {
+    public HealthProber(
+            Environment env, ShardReports reports, Supplier<Topology> topology, Supplier<RaftHost> raftHost) {
         this.env = env;
         this.reports = reports;
         this.topology = topology;
@@ -73,7 +74,8 @@ public final class HealthProber {
     public void onTick() {
         long nowMs = env.scheduler().getNowMs();
         Round current = round;
-        if (current != null && (nowMs >= current.deadlineMs() || current.results().size() > current.shardCount())) {
+        if (current != null
+                && (nowMs >= current.deadlineMs() || current.results().size() > current.shardCount())) {
             round = null;
             current.checks().forEach(check -> check.accept(current.results()));
         } else if (current != null && nowMs >= nextResendMs) {

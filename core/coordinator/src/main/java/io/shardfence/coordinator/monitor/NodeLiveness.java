@@ -1,14 +1,12 @@
 package io.shardfence.coordinator.monitor;
 
-import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.RecoveryAdvice;
-import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.WaitingGroup;
-import io.shardfence.protocol.wire.WaitingReplica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;

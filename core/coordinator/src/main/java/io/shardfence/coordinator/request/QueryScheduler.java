@@ -1,9 +1,9 @@
 package io.shardfence.coordinator.request;
 
-import java.util.ArrayDeque;
 import io.shardfence.protocol.env.DeferredTask;
-import java.util.List;
 import io.shardfence.protocol.env.Scheduler;
+import java.util.ArrayDeque;
+import java.util.List;
 
 /** Runs the steps of queries in short slices that take at most half of the thread. See journal/query-load.md. */
 final class QueryScheduler {

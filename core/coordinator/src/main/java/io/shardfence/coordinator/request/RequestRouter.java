@@ -1,14 +1,14 @@
 package io.shardfence.coordinator.request;
 
-import io.shardfence.protocol.Queries;
-import io.shardfence.coordinator.leader.QueryTask;
 import io.shardfence.coordinator.leader.AdminCall;
 import io.shardfence.coordinator.leader.Leader;
+import io.shardfence.coordinator.leader.QueryTask;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
@@ -175,7 +175,10 @@ public final class RequestRouter {
 
     private void answerFromReplica(Origin origin, AdminRequest request) {
         boolean isQueued = queries.submitQuery(false, () -> {
-            sendReply(origin, Lane.CONTROL, ReplicaQueries.answerQuery(request, local.get().getState()));
+            sendReply(
+                    origin,
+                    Lane.CONTROL,
+                    ReplicaQueries.answerQuery(request, local.get().getState()));
             return true;
         });
         if (!isQueued) {

@@ -38,7 +38,8 @@ final class RequestValidator {
             case AUDIT -> checkPage(problems, request.getAudit());
             case HISTORY -> checkHistory(problems, request.getHistory());
             case MOVES -> checkLimit(problems, request.getMoves().getLimit());
-            case CAN_RESTART -> commands.checkName("node", request.getCanRestart().getNode());
+            case CAN_RESTART ->
+                commands.checkName("node", request.getCanRestart().getNode());
             case MAP -> checkLimit(problems, request.getMap().getLimit());
             case ROUTE_PAGE -> checkRoutePage(problems, request.getRoutePage().getChunks());
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");

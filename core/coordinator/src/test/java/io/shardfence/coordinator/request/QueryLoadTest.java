@@ -1,19 +1,20 @@
 package io.shardfence.coordinator.request;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
-import java.util.ArrayList;
 import io.shardfence.protocol.wire.AuditReply;
-import io.shardfence.fakes.Commands;
-import io.shardfence.coordinator.fixture.CoordinatorCluster;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.StatusQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class QueryLoadTest {
     private static final int COMMAND_COUNT = 1_000;
@@ -23,7 +24,8 @@ class QueryLoadTest {
     QueryLoadTest() {
         long lastId = 0;
         for (int index = 0; index < COMMAND_COUNT; index++) {
-            lastId = sendToLeader(AdminRequest.newBuilder().setCommand(Commands.createAbort("abort-" + index, "job-" + index)));
+            lastId = sendToLeader(
+                    AdminRequest.newBuilder().setCommand(Commands.createAbort("abort-" + index, "job-" + index)));
         }
         cluster.waitForReply(lastId);
     }
@@ -31,8 +33,8 @@ class QueryLoadTest {
     @Test
     void stopAndStatusOvertakePagesThatWereRequestedEarlier() {
         List<AdminReply.KindCase> replyKinds = new ArrayList<>();
-        cluster.network.addFilter((sender, receiver, lane, message) ->
-                !message.hasAdminReply() || replyKinds.add(message.getAdminReply().getKindCase()));
+        cluster.network.addFilter((sender, receiver, lane, message) -> !message.hasAdminReply()
+                || replyKinds.add(message.getAdminReply().getKindCase()));
         long lastPageId = 0;
         for (int count = 0; count < 16; count++) {
             lastPageId = sendToLeader(createAuditRequest("", 10_000));
@@ -40,7 +42,8 @@ class QueryLoadTest {
         sendToLeader(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()));
         sendToLeader(AdminRequest.newBuilder().setCommand(Commands.createStop("stop")));
 
-        assertThat(cluster.waitForReply(lastPageId).getAudit().getCommandsCount()).isGreaterThan(COMMAND_COUNT);
+        assertThat(cluster.waitForReply(lastPageId).getAudit().getCommandsCount())
+                .isGreaterThan(COMMAND_COUNT);
         assertThat(replyKinds).hasSize(18).endsWith(AdminReply.KindCase.AUDIT);
         assertThat(replyKinds.get(0)).isEqualTo(AdminReply.KindCase.STATUS);
     }
@@ -61,15 +64,17 @@ class QueryLoadTest {
     @Test
     void pagesThatAreBuiltInStepsHaveEveryRecordOnce() {
         AuditReply first = cluster.runRequest(createAuditRequest("", 700)).getAudit();
-        AuditReply second = cluster.runRequest(createAuditRequest(first.getNext(), 700)).getAudit();
+        AuditReply second =
+                cluster.runRequest(createAuditRequest(first.getNext(), 700)).getAudit();
 
         assertThat(first.getCommandsCount()).isEqualTo(700);
         assertThat(second.hasNext()).isFalse();
         assertThat(Stream.concat(first.getCommandsList().stream(), second.getCommandsList().stream())
                         .map(record -> record.getCommand().getId())
                         .filter(id -> id.startsWith("abort-")))
-                .containsExactlyElementsOf(
-                        IntStream.range(0, COMMAND_COUNT).mapToObj(index -> "abort-" + index).toList());
+                .containsExactlyElementsOf(IntStream.range(0, COMMAND_COUNT)
+                        .mapToObj(index -> "abort-" + index)
+                        .toList());
     }
 
     private long sendToLeader(AdminRequest.Builder request) {
@@ -77,6 +82,7 @@ class QueryLoadTest {
     }
 
     private static AdminRequest.Builder createAuditRequest(String cursor, int limit) {
-        return AdminRequest.newBuilder().setAudit(PageQuery.newBuilder().setCursor(cursor).setLimit(limit));
+        return AdminRequest.newBuilder()
+                .setAudit(PageQuery.newBuilder().setCursor(cursor).setLimit(limit));
     }
 }

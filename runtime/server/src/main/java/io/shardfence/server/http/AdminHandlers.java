@@ -1,11 +1,11 @@
 package io.shardfence.server.http;
 
-import io.shardfence.protocol.Queries;
 import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
@@ -78,8 +78,7 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         Message body = addWaitingGroups(AdminRoutes.encodeReply(reply));
         String leaderId = String.valueOf(reply.getLeaderNode());
         return CompletableFuture.supplyAsync(
-                () -> Response.createJson(status, body).withHeader(HttpApi.LEADER_HEADER, leaderId),
-                encoder);
+                () -> Response.createJson(status, body).withHeader(HttpApi.LEADER_HEADER, leaderId), encoder);
     }
 
     /** A coordinator group that waits for recovery cannot answer, so the node adds what it knows by itself. */

@@ -18,8 +18,7 @@ public final class EmbeddedHttpServer {
         HttpConnections limits = new HttpConnections(() -> 0);
         QueryGates gates = QueryGates.create(channel.eventLoop(), () -> Runnable::run, limits);
         Router router = new Router(
-                new RequestGuard("", "localhost", null),
-                new AdminHandlers(client, List::of, gates).createRoutes());
+                new RequestGuard("", "localhost", null), new AdminHandlers(client, List::of, gates).createRoutes());
         HttpServer.addHandlers(channel, new HttpConnection(channel, router, limits));
     }
 

@@ -1,11 +1,11 @@
 package io.shardfence.server.http;
 
-import java.util.function.BooleanSupplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The connections of one listener, and the memory that their unanswered input and unsent responses hold. */
 final class HttpConnections {
@@ -76,7 +76,8 @@ final class HttpConnections {
     private void closeOldestWhile(BooleanSupplier isOverLimit, Predicate<Usage> isCandidate) {
         while (isOverLimit.getAsBoolean()) {
             Optional<Connection> oldest = usages.entrySet().stream()
-                    .filter(entry -> isCandidate.test(entry.getValue()) && !entry.getKey().isAnsweringCommand())
+                    .filter(entry -> isCandidate.test(entry.getValue())
+                            && !entry.getKey().isAnsweringCommand())
                     .map(Map.Entry::getKey)
                     .findFirst();
             if (oldest.isEmpty()) {

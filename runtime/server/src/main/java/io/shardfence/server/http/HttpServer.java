@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,8 @@ public final class HttpServer implements Listener {
 
     /** Opens the node's HTTP port. It blocks, so it must not run on the event loop. */
     public static Listener start(NodeContext context) {
-        HttpConnections limits = new HttpConnections(context.runtime().getEnvironment().scheduler()::getNowMs);
+        HttpConnections limits =
+                new HttpConnections(context.runtime().getEnvironment().scheduler()::getNowMs);
         // Encoding a page would delay a stop. The gates bound the queues of the encoders.
         ThreadFactory threads = new DefaultThreadFactory("http-worker", true);
         QueryGates gates = QueryGates.create(

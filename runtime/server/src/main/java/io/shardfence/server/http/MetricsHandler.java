@@ -17,7 +17,11 @@ record MetricsHandler(NodeContext context, QueryGate gate) {
     private static final int QUERY_TIMEOUT_MS = 2_000;
 
     Route createRoute() {
-        return new Route("GET", HttpApi.METRICS_PATH, Route.Access.READ_ONLY, request -> gate.submitQuery(QUERY_TIMEOUT_MS, this::collectMetrics));
+        return new Route(
+                "GET",
+                HttpApi.METRICS_PATH,
+                Route.Access.READ_ONLY,
+                request -> gate.submitQuery(QUERY_TIMEOUT_MS, this::collectMetrics));
     }
 
     private CompletableFuture<Response> collectMetrics(int timeoutMs, Executor encoder) {

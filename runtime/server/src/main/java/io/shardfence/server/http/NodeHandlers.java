@@ -1,12 +1,11 @@
 package io.shardfence.server.http;
 
-import io.shardfence.protocol.RecoveryAdvice;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
-import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.HealthReply;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -14,7 +13,6 @@ import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.RecoverRequest;
 import io.shardfence.protocol.wire.WaitingGroup;
-import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.server.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,14 +1,14 @@
 package io.shardfence.server.http;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.LinkedHashSet;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Lets a few queries run at once, from their request to their encoded response. The others wait in order. */
 final class QueryGate {

@@ -1,8 +1,8 @@
 package io.shardfence.server.http;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import io.netty.util.concurrent.EventExecutor;
 
 /** Small and large queries wait and are encoded apart, so that a status never waits for pages. Commands pass neither. */
 record QueryGates(QueryGate small, QueryGate large) {

@@ -7,11 +7,11 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
-import java.util.function.IntConsumer;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.shardfence.httpapi.HttpApi;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a request's body. It passes an oversized one on as malformed, so that the error is JSON like all others. */

@@ -1,6 +1,5 @@
 package io.shardfence.server.http;
 
-import com.google.protobuf.Message;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Outcomes;

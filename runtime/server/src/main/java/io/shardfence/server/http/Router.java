@@ -36,7 +36,8 @@ record Router(RequestGuard guard, List<Route> routes) {
         }
     }
 
-    private CompletableFuture<Response> dispatchRequest(FullHttpRequest request, String clientHost, Runnable onCommand) {
+    private CompletableFuture<Response> dispatchRequest(
+            FullHttpRequest request, String clientHost, Runnable onCommand) {
         Throwable decodeError = request.decoderResult().cause();
         if (decodeError != null) {
             throw new InvalidInputException("malformed HTTP request: " + decodeError.getMessage());

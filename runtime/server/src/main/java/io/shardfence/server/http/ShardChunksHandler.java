@@ -1,12 +1,8 @@
 package io.shardfence.server.http;
 
-import java.util.stream.IntStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.shardfence.httpapi.ProtoTrees;
-import java.util.stream.Stream;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -19,8 +15,12 @@ import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.QueryResult;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the chunks that a shard itself says it owns. No coordinator takes part in the read. */
 record ShardChunksHandler(ClusterClient client, QueryGate gate) {
@@ -81,7 +81,8 @@ record ShardChunksHandler(ClusterClient client, QueryGate gate) {
                     OutcomeStatus.OUTCOME_STATUS_REJECTED,
                     "the shard owns " + chunkCount + " chunks, more than " + MAX_UNMERGED_CHUNKS + "; add ?merge=true");
         }
-        // The fields of a ShardChunksReply. Millions of messages in memory at once would lengthen the collector's pauses.
+        // The fields of a ShardChunksReply. Millions of messages in memory at once would lengthen the collector's
+        // pauses.
         Stream<PositionRange> chunks = ranges.stream().flatMap(range -> {
             int step = query.getMerge() ? range.getEnd() - range.getStart() : 1;
             return IntStream.iterate(range.getStart(), chunk -> chunk < range.getEnd(), chunk -> chunk + step)
@@ -90,8 +91,8 @@ record ShardChunksHandler(ClusterClient client, QueryGate gate) {
                             .setEnd(space.getLastPosition(chunk + step - 1))
                             .build());
         });
-        Map<String, @Nullable Object> reply =
-                ProtoTrees.toTree(ShardChunksReply.newBuilder().setShard(query.getShard()).build());
+        Map<String, @Nullable Object> reply = ProtoTrees.toTree(
+                ShardChunksReply.newBuilder().setShard(query.getShard()).build());
         reply.put("chunks", chunks);
         return Response.createJson(200, reply);
     }

@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Serves the web page and the OpenAPI description. They hold no cluster data, so they need no token. */
@@ -25,20 +24,21 @@ final class StaticHandlers {
                 createRoute(new PathTemplate("/"), "text/html", () -> readResource("index.html"), gate),
                 createRoute(new PathTemplate("/page.css"), "text/css", () -> readResource("page.css"), gate),
                 createRoute(new PathTemplate("/page.js"), "text/javascript", () -> readResource("page.js"), gate),
+                createRoute(new PathTemplate("/charts.js"), "text/javascript", () -> readResource("charts.js"), gate),
                 createRoute(
-                        new PathTemplate("/charts.js"), "text/javascript", () -> readResource("charts.js"), gate),
-                createRoute(
-                        HttpApi.OPENAPI_PATH,
-                        "application/json",
-                        () -> Json.formatBytes(OpenApi.describeApi()),
-                        gate));
+                        HttpApi.OPENAPI_PATH, "application/json", () -> Json.formatBytes(OpenApi.describeApi()), gate));
     }
 
-    private static Route createRoute(
-            PathTemplate path, String contentType, Supplier<byte[]> content, QueryGate gate) {
+    private static Route createRoute(PathTemplate path, String contentType, Supplier<byte[]> content, QueryGate gate) {
         Supplier<Response> response = () -> Response.create(200, contentType + "; charset=utf-8", content.get())
                 .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-        return new Route("GET", path, Route.Access.PUBLIC, request -> gate.submitQuery(RequestTimeouts.getTimeoutMs(0, false), (timeoutMs, encoder) -> CompletableFuture.supplyAsync(response, encoder)));
+        return new Route(
+                "GET",
+                path,
+                Route.Access.PUBLIC,
+                request -> gate.submitQuery(
+                        RequestTimeouts.getTimeoutMs(0, false),
+                        (timeoutMs, encoder) -> CompletableFuture.supplyAsync(response, encoder)));
     }
 
     private static byte[] readResource(String name) {

@@ -1,25 +1,32 @@
 package io.shardfence.server.metrics;
 
-import io.shardfence.protocol.Groups;
 import io.shardfence.httpapi.ProtoTrees;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
-import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.NodeSummary;
 import io.shardfence.protocol.wire.ShardSummary;
 import io.shardfence.protocol.wire.ShardsReply;
 import io.shardfence.protocol.wire.StatusReply;
-import java.util.List;
 
 /** What the coordinator leader knows of the whole cluster. */
 public final class ClusterMetrics {
     private ClusterMetrics() {}
 
     public static void addStatusMetrics(MetricSet metrics, StatusReply status) {
-        metrics.addGauge("unavailable_shards", "Shards that cannot acknowledge a write.", status.getUnavailableShardCount());
+        metrics.addGauge(
+                "unavailable_shards", "Shards that cannot acknowledge a write.", status.getUnavailableShardCount());
+        metrics.addGauge(
+                "restore_unfinished",
+                "1 while a restore runs or is interrupted.",
+                Restores.isUnfinished(status.getRestore()) ? 1 : 0);
         metrics.addGauge("term", "The coordinator's Raft term.", (double) status.getTerm());
         metrics.addGauge("map_version", "The version of the chunk map.", (double) status.getMapVersion());
-        metrics.addGauge("balanced", "1 if every shard is available and the balancer has nothing to move.", status.getBalanced() ? 1 : 0);
+        metrics.addGauge(
+                "balanced",
+                "1 if every shard is available and the balancer has nothing to move.",
+                status.getBalanced() ? 1 : 0);
         metrics.addGauge("moves_in_flight", "Moves that hold a slot.", status.getMovesInFlight());
         metrics.addCounter("moves_committed", "Moves committed.", (double) status.getMovesCommitted());
         metrics.addCounter("moved_bytes", "Bytes of committed moves.", (double) status.getBytesMoved());

@@ -1,9 +1,10 @@
 package io.shardfence.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HttpConnectionsTest {
     private static final int MIB = 1 << 20;
@@ -28,7 +29,8 @@ class HttpConnectionsTest {
 
     @Test
     void newConnectionReplacesTheOldestOneWithoutACommand() {
-        List<FakeConnection> opened = Stream.generate(() -> openConnection(0)).limit(1_024).toList();
+        List<FakeConnection> opened =
+                Stream.generate(() -> openConnection(0)).limit(1_024).toList();
         opened.get(0).answersCommand = true;
         connections.recordProgress(opened.get(1), 0);
 
@@ -53,7 +55,8 @@ class HttpConnectionsTest {
     @Test
     void heldBytesNeverExceedTheLimit() {
         FakeConnection idle = openConnection(0);
-        List<FakeConnection> opened = Stream.generate(() -> openConnection(MIB)).limit(1_000).toList();
+        List<FakeConnection> opened =
+                Stream.generate(() -> openConnection(MIB)).limit(1_000).toList();
 
         assertThat(opened).filteredOn(connection -> !connection.closed).isEqualTo(opened.subList(840, 1_000));
         assertThat(idle.closed).isFalse();

@@ -1,13 +1,14 @@
 package io.shardfence.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.netty.channel.embedded.EmbeddedChannel;
 
 class QueryGateTest {
     private static final Response OK = Response.create(200, "text/plain", new byte[0]);
@@ -23,7 +24,8 @@ class QueryGateTest {
 
     @Test
     void queryStartsWhenAnotherEndsOrFailsAndIsRefusedAfterHalfOfItsTimeout() {
-        List<CompletableFuture<Response>> responses = Stream.generate(this::submitQuery).limit(5).toList();
+        List<CompletableFuture<Response>> responses =
+                Stream.generate(this::submitQuery).limit(5).toList();
         assertThat(started).hasSize(2);
 
         started.get(0).complete(OK);

@@ -99,6 +99,7 @@ function createReleaseCommand(stopId) {
 
 /** @param {Reply} status @returns {string} */
 function describeState(status) {
+  if (status.restore?.state === 'unfinished') return `Unavailable: ${status.idle_reason}`;
   if (status.unavailable_shard_count > 0) return `Unavailable: ${status.unavailable_shard_count} of ${status.shard_count} shards cannot acknowledge a write`;
   return status.idle_reason ? `Nothing is moving: ${status.idle_reason}` : 'Moving chunks';
 }
@@ -106,7 +107,8 @@ function describeState(status) {
 /** @param {Reply} hold @param {Reply} status @returns {string} */
 function describeSnapshots(hold, status) {
   if (!hold.acknowledged) return 'not yet safe: draining';
-  return status.serving_shard_count < status.shard_count ? 'incomplete: a shard does not serve' : 'safe';
+  const servesAll = status.serving_shard_count === status.shard_count && status.restore?.state !== 'unfinished';
+  return servesAll ? 'safe' : 'not every shard serves';
 }
 
 /** Shows everything that an operator may act on, and withdraws it as soon as the data is old. */
