@@ -8,6 +8,7 @@ import static io.shardfence.model.Specification.RECOVERY_WITH_FIVE_NODES;
 import static io.shardfence.model.Specification.RECOVERY_WITH_FOUR_NODES;
 import static io.shardfence.model.Specification.RESTORE;
 import static io.shardfence.model.Specification.ROLLBACK;
+import static io.shardfence.model.Specification.TABLES;
 
 /**
  * The finite instances that are searched. The product of all bounds is too large, so each instance raises a few.
@@ -42,6 +43,10 @@ enum Bounds {
             RECOVERY_WITH_FOUR_NODES,
             "hasRemovedVoter = true; changesMembership = true; maxProposals = 2; maxRestarts = 2; maxTerm = 2;"
                     + " maxCampaigns = 1; campaigners = 6"),
+    COMMITTED_FILES(TABLES, "maxDiskLosses = 1"),
+    DROPPED_FILES(TABLES, "commitsCopy = false; dropsCopy = true; fileCount = 1; maxDiskLosses = 1; maxCrashes = 2"),
+    TWO_DONOR_LEADERS(TABLES, "hasTwoDonorLeaders = true"),
+    REPLACED_HOLDERS(TABLES, "commitsCopy = false; maxCrashes = 0; maxReplacements = 2; maxDiskLosses = 1"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
@@ -54,6 +59,7 @@ enum Bounds {
     DEEP_TWO_RESTARTS(RECOVERY_WITH_FOUR_NODES, "maxRestarts = 2; maxTerm = 3"),
     DEEP_MEMBERSHIP(
             RECOVERY_WITH_FOUR_NODES, "changesMembership = true; maxProposals = 2; maxTerm = 3; maxCampaigns = 2"),
+    DEEP_FILES(TABLES, "dropsCopy = true; maxDiskLosses = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),
     DEEP_FIVE_VOTERS(RECOVERY_WITH_FIVE_NODES, "initialVoters = 31; maxTerm = 2; maxCampaigns = 1; lowersFloor = true");
 

@@ -38,6 +38,26 @@ public enum Race implements KnownRace {
             Bounds.REPLICA_REPLACEMENT, "CommittedEntrySurvives", "Recovery ignores a newer membership in an answer."),
     REPORTED_COMMIT_IGNORED(
             Bounds.REMOVED_VOTER, "CommittedEntrySurvives", "Recovery ignores the commits that answers report."),
+    FILE_LOGGED_WITHOUT_QUORUM(
+            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "The log names a file that one replica holds."),
+    UNSYNCED_FILE_COUNTS(
+            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A replica counts as a holder before it has synced."),
+    FILE_ID_NAMES_RANGE(Bounds.TWO_DONOR_LEADERS, "RowsAreExact", "Two donor leaders give different files one id."),
+    REFUSED_FILE_IS_INGESTED(
+            Bounds.TWO_DONOR_LEADERS, "RowsAreExact", "A batch is ingested before its cursor is checked."),
+    FILE_DELETED_BEFORE_FLUSH(
+            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A file is deleted before its entry is durable."),
+    VOLATILE_DROP_DELETES_FILE(
+            Bounds.DROPPED_FILES, "ReplicasCatchUp", "A file is deleted before its copy's drop is durable."),
+    UNKNOWN_COPY_DELETES_FILE(
+            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A lagging replica deletes the files of a new copy."),
+    ABSENT_COPY_COUNTS_AS_DROPPED(Bounds.COMMITTED_FILES, "RowsAreExact", "A peer calls a committed copy dropped."),
+    DROP_SPARES_SKIPPED_RANGE(
+            Bounds.DROPPED_FILES, "RowsAreExact", "A drop deletes only the rows known to be ingested."),
+    REBUILD_ON_FIRST_ANSWER(
+            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A replica discards its state while a peer has the file."),
+    REPLACEMENT_LACKS_FILE(
+            Bounds.REPLACED_HOLDERS, "ReplicasCatchUp", "A holder leaves before its successor has applied the file."),
     STALE_TARGET_APPLIES(Bounds.STALE_TOPOLOGIES, "MembersAreHosted", "A shard leader follows an outdated topology."),
     UNVERSIONED_CONVERGENCE(
             Bounds.STALE_TOPOLOGIES, "MembersAreHosted", "A replica change ends without an entry of its version."),
