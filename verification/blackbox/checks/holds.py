@@ -30,12 +30,23 @@ def check_commit_times(record: Record) -> Iterator[str]:
             yield f"the map version changed between stop {stop_id} {stop} and its release {release}"
 
 
+def check_plain_starts(record: Record) -> Iterator[str]:
+    """A caller sends a plain start only for a default hold of its own, so that must release exactly this one."""
+    callers = {each.id: each.arguments.get("caller") for each in get_decided_attempts(record, "stop")}
+    for start in get_first_replies(record, "start").values():
+        if not start.arguments.keys() & {"hold", "stop_id", "all"}:
+            released_callers = [callers.get(stop_id) for stop_id in start.outcome.get("released", [])]
+            if released_callers != [start.arguments.get("caller")]:
+                yield f"{start} did not release exactly one stop of its caller"
+
+
 def check_hold_lifetimes(record: Record) -> Iterator[str]:
     """A hold is visible, with a constant map version, from the stop's reply until its own start is sent."""
     starts = get_first_replies(record, "start").values()
     statuses = record.get_queries("status")
     stop_replies = [each for each in get_decided_attempts(record, "stop") if each.status == "ok"]
     first_sent_s = {each.id: each.begin_s for each in sorted(record.attempts, key=lambda each: -each.begin_s)}
+    yield from check_plain_starts(record)
     for stop in stop_replies:
         releases = [start for start in starts if stop.id in start.outcome.get("released", [])]
         sent_s = min((first_sent_s[start.id] for start in releases), default=math.inf)

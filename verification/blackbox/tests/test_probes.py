@@ -44,9 +44,9 @@ class ProbesTest(unittest.TestCase):
         self.assert_verdict("interruption", True)
 
     def test_reports_restore_that_loses_or_overwrites_row(self) -> None:
-        _, _, connect = (
+        *_, connect = (
             self.cleanup.enter_context(patch.object(interruptions, name))
-            for name in ("ClusterFile", "kill_nodes", "RespConnection")
+            for name in ("ClusterFile", "kill_nodes", "check_partial_cluster", "get_byte_count", "RespConnection")
         )
         self.session.record.backups.append(Backup(0, 1, [], {"key": "v1"}))
         backups = BackupOperator(self.session)
@@ -57,6 +57,16 @@ class ProbesTest(unittest.TestCase):
             with patch.object(backups, "read_all_rows", return_value=rows):
                 interruptions.resume_restore(backups, self.directory)
             self.assertEqual(bool(find_violations(self.session.record)["restore"]), is_broken)
+            self.assert_verdict("interruption", is_broken)
+
+    def test_reports_partial_cluster_that_answers(self) -> None:
+        connect = self.cleanup.enter_context(patch.object(interruptions, "RespConnection"))
+        self.session.cli.require_success.return_value.reply = {"restore": {"state": "unfinished"}, "shards": []}
+        for reply, exit_code, is_broken in [("UNAVAILABLE", 3, False), (0, 3, True), ("UNAVAILABLE", 0, True)]:
+            self.session.record.expectations.clear()
+            connect.return_value.execute_command.return_value = reply
+            self.session.cli.run_command.return_value = CliResult(exit_code, None, "")
+            interruptions.check_partial_cluster(self.session, self.session.cluster, ["key"])
             self.assert_verdict("interruption", is_broken)
 
     def test_reports_node_that_ignores_corrupt_log(self) -> None:

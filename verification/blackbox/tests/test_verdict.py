@@ -56,6 +56,7 @@ DEFECTS: list[tuple[str, str, Callable[[Record], object]]] = [
         "two releases",
         lambda record: record.attempts.append(create_attempt("start", "again", {}, 25, 0, released=["stop"])),
     ),
+    ("hold", "plain start of another's stop", lambda record: setattr(record.attempts[1], "arguments", {"caller": "b"})),
     ("abort", "aborted job commits", lambda record: get_reply(record, "job", 1).update(state="committed")),
     ("abort", "aborted job moves a chunk", lambda record: get_change(record).update(job="cancelled")),
     ("abort", "false too_late", lambda record: record.attempts[4].outcome.update(status="too_late")),

@@ -54,6 +54,24 @@ def get_server_ids(session: Session, target: Path) -> list[int]:
     return [node["pid"] for node in nodes if node["role"] == "server" and node["pid"]]
 
 
+def get_byte_count(session: Session, cluster: ClusterFile) -> int:
+    reply: Any = session.cli.require_success("shard", "list", "--cluster", cluster.path).reply
+    return sum(shard["byte_count"] for shard in reply["shards"])
+
+
+def check_partial_cluster(session: Session, cluster: ClusterFile, backed_up_keys: list[str]) -> None:
+    """No backed-up row reads as missing, and no backup succeeds unless the restore had finished before the kill."""
+    connection = RespConnection(cluster, cluster.get_nodes("server")[0])
+    missing_keys = [key for key in backed_up_keys if connection.execute_command("EXISTS", key) == 0]
+    connection.close()
+    session.record.add_expectation("interruption", "keys that read as missing during a restore", missing_keys, [])
+    status: Any = session.cli.require_success("status", "--cluster", cluster.path).reply
+    print(f"interrupted restore: {status['restore']['state']}, with {get_byte_count(session, cluster)} bytes")
+    if status["restore"]["state"] == "unfinished":
+        result = session.cli.run_command("backup", "--output", session.directory / "partial", "--cluster", cluster.path)
+        session.record.add_expectation("interruption", f"exit code of backup: {result}", result.exit_code, 3)
+
+
 def resume_restore(backups: BackupOperator, target: Path) -> None:
     """Kills the restore and one server at the first row, resumes, kills the other servers, and compares the rows."""
     session, cluster = backups.session, ClusterFile(target / "cluster.yaml")
@@ -62,13 +80,11 @@ def resume_restore(backups: BackupOperator, target: Path) -> None:
     expected_rows = session.record.backups[-1].rows
     sampled_keys = session.create_random("restore").choices(sorted(expected_rows), k=100)
     server_ids = get_server_ids(session, target)
-    connection = RespConnection(cluster, cluster.get_nodes("server")[0])
     with cli.start_command(*restore) as process:
-        while process.poll() is None and not connection.execute_command("EXISTS", *sampled_keys):
+        while process.poll() is None and not get_byte_count(session, cluster):
             time.sleep(POLL_INTERVAL_S)
-    connection.close()
     kill_nodes(session, target, server_ids[-1:])
-    print(f"interrupted restore: {len(backups.read_all_rows(cluster))} of {len(expected_rows)} rows were loaded")
+    check_partial_cluster(session, cluster, sampled_keys)
     result = cli.run_command(*restore)
     add_expectation("interruption", f"exit code of the resumed restore: {result}", result.exit_code, 0)
     kill_nodes(session, target, server_ids[:-1])

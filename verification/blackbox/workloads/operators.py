@@ -35,6 +35,9 @@ class Operator:
     def run_stop_round(self) -> None:
         stop_id, arguments = self.session.create_id("stop"), {"hold": self.hold}
         draw = self.random.random()
+        is_plain = draw > 0.7
+        if is_plain:
+            arguments = {"caller": self.hold}
         if draw < 0.15:
             self.session.send_cli_command("stop", stop_id, arguments, "--hold", self.hold)
         elif draw < 0.3:
@@ -47,7 +50,10 @@ class Operator:
             self.read_claims(stop_id)
             time.sleep(self.random.uniform(0, 0.3))
             self.session.try_query("/v1/status", "status")
-        self.release_stop(stop_id)
+        if is_plain:
+            self.decide_command("start", self.session.create_id("start"), arguments)
+        else:
+            self.release_stop(stop_id)
         self.repeat_command()
         # Holds must cover a minority of the time, also on a slow network, or no chunk would move.
         self.session.finishing.wait(self.random.uniform(0.3, 1.5) + min(20.0, 4 * (time.monotonic() - begin_s)))

@@ -1,5 +1,6 @@
 package io.shardfence.cli;
 
+import java.nio.charset.StandardCharsets;
 import io.shardfence.api.local.Ports;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.config.ClusterFile;
@@ -28,6 +29,7 @@ public final class StartupTraining {
             "jobs",
             "abort job",
             "start",
+            "start --all",
             "step-down",
             "moves",
             "history",
@@ -76,6 +78,7 @@ public final class StartupTraining {
                 BACKUP_PLACEHOLDER,
                 file.path().resolveSibling("backup").toString());
         arguments.addAll(List.of("--cluster", file.path().toString()));
-        return Main.runCommand(arguments, new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()));
+        // Standard error is the launcher's log, which must say why the training failed.
+        return Main.runCommand(arguments, new PrintWriter(Writer.nullWriter()), new PrintWriter(System.err, true, StandardCharsets.UTF_8));
     }
 }

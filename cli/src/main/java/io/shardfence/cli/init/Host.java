@@ -4,20 +4,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A machine, and its zone or the empty string. */
 record Host(String name, String zone) {
-    /** Parses {@code HOST}, {@code HOST@ZONE} or {@code HOST ZONE}. */
+    private static final Pattern SEPARATOR = Pattern.compile("\\h*[@,;]\\h*|\\h+");
+    private static final Pattern HEADER = Pattern.compile(
+            "(host([ _-]?name)?s?|address)([\\h@,;]+\\[?(zone|rack|az|availability[ _-]?zone)s?]?)?|(name|node|server|machine|ip)s?[\\h@,;]+zones?",
+            Pattern.CASE_INSENSITIVE);
+
+    /** Parses {@code HOST}, or {@code HOST} and {@code ZONE} with {@code @}, spaces, a comma or a semicolon between. */
     static Host parse(String text) {
-        String[] fields = text.strip().split("@|\\s+", -1);
-        if (fields.length > 2 || List.of(fields).contains("")) {
+        String[] fields = SEPARATOR.split(text.strip(), -1);
+        if (fields.length > 2 || Arrays.asList(fields).contains("")) {
             throw new IllegalArgumentException("a host must be HOST or HOST@ZONE, but is '" + text + "'");
         }
         return new Host(fields[0], fields.length == 2 ? fields[1] : "");
     }
 
-    /** Reads one host from each line, ignoring blank lines and comments that begin with {@code #}. */
+    /** Reads one host from each line, ignoring a header, blank lines and comments that begin with {@code #}. */
     static List<Host> readFile(Path path) {
         List<String> lines;
         try {
@@ -26,16 +33,36 @@ record Host(String name, String zone) {
             throw new IllegalArgumentException("cannot read " + path + " as UTF-8 text: " + e, e);
         }
         List<Host> hosts = new ArrayList<>();
-        for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).replaceFirst("#.*", "");
+        boolean hasHeader = false;
+        for (int index = 0; index < lines.size(); index++) {
             try {
-                if (!line.isBlank()) {
-                    hosts.add(parse(line));
-                }
+                hasHeader |= addLine(hosts, lines.get(index), hasHeader);
             } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException(path + ": line " + (i + 1) + ": " + e.getMessage(), e);
+                throw new IllegalArgumentException(path + ": line " + (index + 1) + ": " + e.getMessage(), e);
             }
         }
         return hosts;
+    }
+
+    /** Returns whether the line is a header. */
+    private static boolean addLine(List<Host> hosts, String line, boolean hasHeader) {
+        // A spreadsheet quotes cells and pads rows with separators.
+        String text = line.replaceFirst("#.*", "").replace("\"", "").replaceAll("^\\h+|[\\h,;]+$", "");
+        if (HEADER.matcher(text).matches()) {
+            if (!hosts.isEmpty()) {
+                throw new IllegalArgumentException("the header '" + text + "' follows host '" + hosts.get(0).name()
+                        + "'; put the header first, and begin any title with #");
+            }
+            return true;
+        } else if (!text.isBlank()) {
+            if (SEPARATOR.split(text, -1)[0].equalsIgnoreCase("zone")) {
+                throw new IllegalArgumentException("the columns must be HOST and then ZONE, but are '" + text + "'");
+            }
+            if (!hasHeader && text.matches(".*[,;].*")) {
+                throw new IllegalArgumentException("'" + text + "' may be several hosts or a host and its zone; put one 'HOST [ZONE]' on each line, or begin the file with the header 'host,zone'");
+            }
+            hosts.add(parse(text));
+        }
+        return false;
     }
 }

@@ -107,6 +107,8 @@ public final class InitCommand extends CliCommand {
         CredentialsGenerator.createCredentials(file);
         file.save();
         printResult(describeCluster(file), () -> formatInstructions(file));
+        // Last, so that the list of nodes does not scroll them away.
+        FailureDomains.describeRisks(file).forEach(risk -> printNotice("warning: " + risk));
         return 0;
     }
 
@@ -131,13 +133,7 @@ public final class InitCommand extends CliCommand {
                 ? NodeLayout.chooseCoordinatorHosts(serverHosts, coordinatorCount)
                 : coordinatorHosts.stream().map(Host::parse).toList();
         NodeLayout.addNodes(builder, chosenHosts, serverHosts, basePort);
-        ClusterFile file = builder.build();
-        long hostCount = serverHosts.stream().distinct().count();
-        if (hostCount < layout.getReplicaCount()) {
-            printNotice("warning: " + layout.getReplicaCount() + " replicas share " + hostCount
-                    + " hosts, so one host's failure can stop a shard");
-        }
-        return file;
+        return builder.build();
     }
 
     private static Map<String, Object> describeCluster(ClusterFile file) {
@@ -145,6 +141,7 @@ public final class InitCommand extends CliCommand {
         result.put("cluster_file", file.path().toString());
         result.put("cluster_id", file.clusterId());
         result.put("nodes", file.nodes().stream().map(InitCommand::describeNode).toList());
+        result.put("warnings", FailureDomains.describeRisks(file));
         return result;
     }
 

@@ -1,5 +1,7 @@
 package io.shardfence.cli.init;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +40,55 @@ class InitCommandTest {
                 .allSatisfy(shard -> assertThat(shard.replicas())
                         .extracting(name -> file.getNode(name).zone())
                         .containsExactlyInAnyOrder("a", "b", "c"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "HOST ZONE\na x\nb y\nc z\n",
+        "# inventory\nHostname\tAvailability Zone\na\tx\nb\ty\nc\tz\n",
+        "\"host\",\"zone\"\r\n\"a\",\"x\"\r\n\"b\",\"y\"\r\n\"c\",\"z\"\r\n,\r\n",
+        "host;zone;\na; x;\nb; y;\nc; z;\n"
+    })
+    void headerOfAHostsFileIsNotAHost(String text) throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), text);
+
+        assertThat(runInit("--hosts-file", hostsFile.toString()).getNodes(NodeEntry.Role.SERVER))
+                .extracting(node -> node.host() + "@" + node.zone())
+                .containsExactly("a@x", "b@y", "c@z");
+    }
+
+    @Test
+    void ambiguousHostsFileIsRefused() throws IOException {
+        Path titled = Files.writeString(directory.resolve("titled"), "Our servers\nHOST ZONE\na x\nb y\nc z\n");
+        Path pairs = Files.writeString(directory.resolve("pairs"), "a,b\nc,d\ne,f\n");
+
+        assertThatThrownBy(() -> runInit("--hosts-file", titled.toString())).hasMessageContaining("line 2: the header");
+        assertThatThrownBy(() -> runInit("--hosts-file", pairs.toString())).hasMessageContaining("line 1: 'a,b' may be");
+    }
+
+    @Test
+    void zoneThatHoldsAMajorityIsNamed() {
+        String twoZones = Cli.runCommand("init", "--hosts=a@x,b@x,c@x,d@y,e@y,f@y", "--dir=" + directory.resolve("two"))
+                .expectExitCode(0)
+                .err();
+        String threeZones = Cli.runCommand("init", "--hosts=a@x,b@y,c@z", "--dir=" + directory.resolve("three"))
+                .expectExitCode(0)
+                .err();
+
+        assertThat(twoZones).contains("zone x has 3 of 5 coordinators", "18 of 18 shards have no majority without one zone");
+        assertThat(threeZones).isEmpty();
+    }
+
+    @Test
+    void tokenFileMayComeFromAWindowsEditorButHoldsOneLine() throws IOException {
+        Credentials credentials = runInit("--hosts", "a,b,c").getCredentials();
+        Files.writeString(credentials.getFile(Credentials.OPERATOR_TOKEN), "\uFEFFabcdefghijklmnop\r\n");
+        Files.writeString(credentials.getFile(Credentials.READ_ONLY_TOKEN), "# new token\nabcdefghijklmnop\n");
+
+        assertThat(credentials.readOperatorToken()).isEqualTo("abcdefghijklmnop");
+        assertThatThrownBy(credentials::readReadOnlyToken)
+                .hasMessageContaining("read-only.token must hold one line")
+                .hasMessageNotContaining("abcdefghijklmnop");
     }
 
     @Test

@@ -41,11 +41,11 @@ public record Credentials(Path directory) {
     }
 
     public String readOperatorToken() {
-        return readSecret(OPERATOR_TOKEN);
+        return readToken(OPERATOR_TOKEN);
     }
 
     public String readReadOnlyToken() {
-        return readSecret(READ_ONLY_TOKEN);
+        return readToken(READ_ONLY_TOKEN);
     }
 
     public String readRespPassword() {
@@ -72,16 +72,27 @@ public record Credentials(Path directory) {
         }
     }
 
+    /** No request could present any other token, because it travels in an HTTP header. */
+    private String readToken(String name) {
+        String token = readSecret(name);
+        for (int index = 0; index < token.length(); index++) {
+            if (token.charAt(index) < ' ' || token.charAt(index) > '~') {
+                throw new ConfigException(directory.resolve(name) + " must hold one line of printable ASCII, but character " + (index + 1) + " is not");
+            }
+        }
+        return token;
+    }
+
     private String readSecret(String name) {
         Path path = getFile(name);
         try {
-            String secret = Files.readString(path).strip();
+            String secret = Files.readString(path).replace("\uFEFF", "").strip();
             if (secret.length() < MIN_SECRET_LENGTH) {
                 throw new ConfigException(path + " must hold at least " + MIN_SECRET_LENGTH + " characters");
             }
             return secret;
         } catch (IOException e) {
-            throw new ConfigException("cannot read " + path + ": " + e, e);
+            throw new ConfigException("cannot read " + path + " as UTF-8 text: " + e, e);
         }
     }
 }
