@@ -1,6 +1,5 @@
 package io.shardfence.cli;
 
-import java.nio.charset.StandardCharsets;
 import io.shardfence.api.local.Ports;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.config.ClusterFile;
@@ -9,6 +8,7 @@ import io.shardfence.config.CredentialsGenerator;
 import io.shardfence.config.NodeEntry;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,6 +79,9 @@ public final class StartupTraining {
                 file.path().resolveSibling("backup").toString());
         arguments.addAll(List.of("--cluster", file.path().toString()));
         // Standard error is the launcher's log, which must say why the training failed.
-        return Main.runCommand(arguments, new PrintWriter(Writer.nullWriter()), new PrintWriter(System.err, true, StandardCharsets.UTF_8));
+        return Main.runCommand(
+                arguments,
+                new PrintWriter(Writer.nullWriter()),
+                new PrintWriter(System.err, true, StandardCharsets.UTF_8));
     }
 }

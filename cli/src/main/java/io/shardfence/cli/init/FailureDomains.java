@@ -25,14 +25,20 @@ final class FailureDomains {
 
     private static List<String> describeRisks(ClusterFile file, String kind, Function<NodeEntry, String> getDomain) {
         List<String> risks = new ArrayList<>();
-        List<String> coordinators = file.getNodes(NodeEntry.Role.COORDINATOR).stream().map(getDomain).toList();
-        findCriticalDomain(coordinators).ifPresent(domain -> risks.add(kind + " " + domain + " has "
-                + Collections.frequency(coordinators, domain) + " of " + coordinators.size()
-                + " coordinators, so they have no majority without it; put them on 3 " + kind + "s with --coordinator-hosts"));
+        List<String> coordinators = file.getNodes(NodeEntry.Role.COORDINATOR).stream()
+                .map(getDomain)
+                .toList();
+        findCriticalDomain(coordinators)
+                .ifPresent(domain -> risks.add(kind + " " + domain + " has "
+                        + Collections.frequency(coordinators, domain) + " of " + coordinators.size()
+                        + " coordinators, so they have no majority without it; put them on 3 " + kind
+                        + "s with --coordinator-hosts"));
         Map<String, String> domainsByName = file.nodes().stream().collect(Collectors.toMap(NodeEntry::name, getDomain));
         long shardCount = file.shards().stream()
                 .map(InitialShard::replicas)
-                .filter(replicas -> findCriticalDomain(replicas.stream().map(domainsByName::get).toList()).isPresent())
+                .filter(replicas -> findCriticalDomain(
+                                replicas.stream().map(domainsByName::get).toList())
+                        .isPresent())
                 .count();
         if (shardCount > 0) {
             risks.add(shardCount + " of " + file.shards().size() + " shards have no majority without one " + kind
@@ -42,6 +48,8 @@ final class FailureDomains {
     }
 
     private static Optional<String> findCriticalDomain(List<String> domains) {
-        return domains.stream().filter(domain -> 2 * Collections.frequency(domains, domain) >= domains.size()).findFirst();
+        return domains.stream()
+                .filter(domain -> 2 * Collections.frequency(domains, domain) >= domains.size())
+                .findFirst();
     }
 }

@@ -50,8 +50,8 @@ record Host(String name, String zone) {
         String text = line.replaceFirst("#.*", "").replace("\"", "").replaceAll("^\\h+|[\\h,;]+$", "");
         if (HEADER.matcher(text).matches()) {
             if (!hosts.isEmpty()) {
-                throw new IllegalArgumentException("the header '" + text + "' follows host '" + hosts.get(0).name()
-                        + "'; put the header first, and begin any title with #");
+                throw new IllegalArgumentException("the header '" + text + "' follows host '"
+                        + hosts.get(0).name() + "'; put the header first, and begin any title with #");
             }
             return true;
         } else if (!text.isBlank()) {
@@ -59,7 +59,9 @@ record Host(String name, String zone) {
                 throw new IllegalArgumentException("the columns must be HOST and then ZONE, but are '" + text + "'");
             }
             if (!hasHeader && text.matches(".*[,;].*")) {
-                throw new IllegalArgumentException("'" + text + "' may be several hosts or a host and its zone; put one 'HOST [ZONE]' on each line, or begin the file with the header 'host,zone'");
+                throw new IllegalArgumentException(
+                        "'" + text
+                                + "' may be several hosts or a host and its zone; put one 'HOST [ZONE]' on each line, or begin the file with the header 'host,zone'");
             }
             hosts.add(parse(text));
         }

@@ -1,7 +1,5 @@
 package io.shardfence.cli.init;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class InitCommandTest {
@@ -43,12 +43,13 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "HOST ZONE\na x\nb y\nc z\n",
-        "# inventory\nHostname\tAvailability Zone\na\tx\nb\ty\nc\tz\n",
-        "\"host\",\"zone\"\r\n\"a\",\"x\"\r\n\"b\",\"y\"\r\n\"c\",\"z\"\r\n,\r\n",
-        "host;zone;\na; x;\nb; y;\nc; z;\n"
-    })
+    @ValueSource(
+            strings = {
+                "HOST ZONE\na x\nb y\nc z\n",
+                "# inventory\nHostname\tAvailability Zone\na\tx\nb\ty\nc\tz\n",
+                "\"host\",\"zone\"\r\n\"a\",\"x\"\r\n\"b\",\"y\"\r\n\"c\",\"z\"\r\n,\r\n",
+                "host;zone;\na; x;\nb; y;\nc; z;\n"
+            })
     void headerOfAHostsFileIsNotAHost(String text) throws IOException {
         Path hostsFile = Files.writeString(directory.resolve("hosts"), text);
 
@@ -63,7 +64,8 @@ class InitCommandTest {
         Path pairs = Files.writeString(directory.resolve("pairs"), "a,b\nc,d\ne,f\n");
 
         assertThatThrownBy(() -> runInit("--hosts-file", titled.toString())).hasMessageContaining("line 2: the header");
-        assertThatThrownBy(() -> runInit("--hosts-file", pairs.toString())).hasMessageContaining("line 1: 'a,b' may be");
+        assertThatThrownBy(() -> runInit("--hosts-file", pairs.toString()))
+                .hasMessageContaining("line 1: 'a,b' may be");
     }
 
     @Test
@@ -75,7 +77,8 @@ class InitCommandTest {
                 .expectExitCode(0)
                 .err();
 
-        assertThat(twoZones).contains("zone x has 3 of 5 coordinators", "18 of 18 shards have no majority without one zone");
+        assertThat(twoZones)
+                .contains("zone x has 3 of 5 coordinators", "18 of 18 shards have no majority without one zone");
         assertThat(threeZones).isEmpty();
     }
 

@@ -77,7 +77,8 @@ public record Credentials(Path directory) {
         String token = readSecret(name);
         for (int index = 0; index < token.length(); index++) {
             if (token.charAt(index) < ' ' || token.charAt(index) > '~') {
-                throw new ConfigException(directory.resolve(name) + " must hold one line of printable ASCII, but character " + (index + 1) + " is not");
+                throw new ConfigException(directory.resolve(name)
+                        + " must hold one line of printable ASCII, but character " + (index + 1) + " is not");
             }
         }
         return token;
