@@ -17,10 +17,10 @@ groups:
         annotations:
           summary: No coordinator leads, so stop and abort cannot succeed. Reads and writes go on, except on frozen chunks.
       - alert: ShardfenceNoSpareReplica
-        expr: min by (group) (shardfence_spare_replicas) == 0
+        expr: min by (group) (shardfence_spare_replicas) < 1
         for: 2m
         annotations:
-          summary: One more failure or restart halts {{ $labels.group }}. `shardfence health` names the replica that is not usable.
+          summary: There is no usable spare replica in {{ $labels.group }}, so a failure or restart halts it. `shardfence health` says why.
       - alert: ShardfenceHoldForgotten
         expr: max by (hold) (shardfence_hold_age_seconds) > 6 * 3600
         annotations:
