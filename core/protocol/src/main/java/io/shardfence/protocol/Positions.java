@@ -21,6 +21,11 @@ public final class Positions {
         return hashKey(key.toByteArray());
     }
 
+    /** Returns the XXH64 of all of the key, which tells apart the keys of one {@code {tag}}. */
+    public static long hashWholeKey(ByteString key) {
+        return XXH64.hashBytes(key.toByteArray());
+    }
+
     public static String formatHex(long position) {
         return HexFormat.of().toHexDigits(position);
     }

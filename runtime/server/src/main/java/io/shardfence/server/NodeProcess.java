@@ -167,6 +167,7 @@ public final class NodeProcess {
         RespServer server = context.runtime()
                 .callOnEventLoop(() -> new RespServer(
                         context.runtime().getEventLoop(),
+                        context.runtime().getMemoryBudget(),
                         context.client(),
                         security == null ? null : security.respPassword()));
         Channel serverChannel = context.bind(context.node().respPort(), server::acceptConnection);

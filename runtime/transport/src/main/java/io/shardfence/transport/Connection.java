@@ -9,9 +9,7 @@ import io.netty.handler.codec.DecoderException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Scheduler;
-import io.shardfence.protocol.wire.Envelope;
 import java.io.IOException;
-import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: its handshake, then its incoming messages. Any error closes this connection only. */
@@ -24,6 +22,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Scheduler.Cancellable handshakeTimer;
     private final boolean inbound;
     private @Nullable Link link;
+    private @Nullable ClientInput clientInput;
     private boolean established;
     private boolean closed;
 
@@ -64,6 +63,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         handshakeTimer.cancel();
         // Closing below the TLS handler skips its wait for a peer that may be unreachable.
         channel.unsafe().close(channel.voidPromise());
+        if (clientInput != null) {
+            clientInput.close();
+        }
         if (link != null) {
             link.onClosed(this);
         }
@@ -71,6 +73,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        if (clientInput != null && !closed) {
+            // A client may send a last message without waiting for its reply.
+            clientInput.runTurn();
+        }
         close();
     }
 
@@ -79,6 +85,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = (ByteBuf) input;
         try {
             while (!closed && buffer.isReadable()) {
+                if (clientInput != null) {
+                    clientInput.addBuffer(buffer);
+                    return;
+                }
                 ByteString frame = decoder.readFrame(buffer, established ? Limits.MAX_MESSAGE_BYTES : Hello.MAX_BYTES);
                 if (frame != null) {
                     handleFrame(frame);
@@ -103,11 +113,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             completeHandshake(Hello.decode(frame.toByteArray()));
             return;
         }
-        Envelope message = EnvelopeCodec.decodeMessage(frame);
-        if (link.getPeer() < 0 && !isClientRequest(message)) {
-            throw new ProtocolException("a client may not send " + message.getBodyCase());
-        }
-        network.deliverMessage(link.getPeer(), message);
+        network.deliverMessage(link.getPeer(), EnvelopeCodec.decodeMessage(frame));
     }
 
     private void completeHandshake(Hello hello) throws IOException {
@@ -120,11 +126,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         handshakeTimer.cancel();
         if (link == null) {
             link = network.getInboundLink(hello);
+            if (link.getPeer() < 0) {
+                clientInput = new ClientInput(network, this, link);
+                link.setByteCounter(clientInput::addReplyBytes);
+            }
             link.adoptConnection(this);
         }
-    }
-
-    private static boolean isClientRequest(Envelope message) {
-        return message.hasDataRequest() || message.hasShardQuery() || message.hasAdminRequest();
     }
 }

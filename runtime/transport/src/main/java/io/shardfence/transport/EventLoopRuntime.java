@@ -82,6 +82,11 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         return eventLoop;
     }
 
+    /** Returns the budget for the input and replies of all connections, which is confined to the event loop. */
+    public MemoryBudget getMemoryBudget() {
+        return network.getBudget();
+    }
+
     /** Every endpoint receives every message, in the order in which the endpoints were added. */
     public void addEndpoint(Endpoint endpoint) {
         if (eventLoop.inEventLoop()) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,12 @@ final class FrameDecoder {
     /** Consumes {@code input} up to the end of the next frame. Returns null if that frame is still incomplete. */
     @Nullable
     ByteString readFrame(ByteBuf input, int maxFrameBytes) throws ProtocolException {
+        return readFrame(input, maxFrameBytes, length -> true);
+    }
+
+    /** As above, but stops after the prefix for as long as {@code reserveBytes} refuses the frame's length. */
+    @Nullable
+    ByteString readFrame(ByteBuf input, int maxFrameBytes, IntPredicate reserveBytes) throws ProtocolException {
         for (; prefixByteCount < PREFIX_BYTES; prefixByteCount++) {
             if (!input.isReadable()) {
                 return null;
@@ -41,6 +48,9 @@ final class FrameDecoder {
         if (frameLength < 0 || frameLength > maxFrameBytes) {
             throw new ProtocolException("it announced a frame of " + Integer.toUnsignedString(frameLength)
                     + " bytes, but the limit is " + maxFrameBytes);
+        }
+        if (frame == null && !reserveBytes.test(frameLength)) {
+            return null;
         }
         int byteCount = Math.min(input.readableBytes(), frameLength - frameByteCount);
         byte[] bytes = frame == null ? allocator.apply(Math.min(frameLength, MAX_INITIAL_CAPACITY)) : frame;

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The outbound queue to one peer on one lane, and the connection that carries it, whichever side opened that. */
@@ -30,6 +31,11 @@ final class Link {
 
     private final Runnable flushTask = this::flush;
     private @Nullable Connection connection;
+    private LongConsumer byteCounter;
+    /** The part of the queued bytes that answers reads, and the part of that which is not yet being written. */
+    private long replyBytes;
+
+    private long pendingReplyBytes;
     private long pendingBytes;
     private long writingBytes;
     private boolean flushRequested;
@@ -41,6 +47,7 @@ final class Link {
         this.network = network;
         this.peer = peer;
         this.lane = lane;
+        this.byteCounter = network::addQueuedBytes;
     }
 
     int getPeer() {
@@ -52,13 +59,26 @@ final class Link {
         return pendingBytes + writingBytes;
     }
 
+    long getReplyBytes() {
+        return replyBytes;
+    }
+
+    /** {@code counter} gets every change of the queued bytes. */
+    void setByteCounter(LongConsumer counter) {
+        byteCounter = counter;
+    }
+
     void enqueue(Envelope message, ByteBuf frame) {
         if (connection == null) {
             unsentMessages.add(message);
         }
         pendingFrames.add(frame);
         pendingBytes += frame.readableBytes();
-        network.addQueuedBytes(frame.readableBytes());
+        if (message.hasDataReply() || message.hasShardQueryReply()) {
+            pendingReplyBytes += frame.readableBytes();
+            replyBytes += frame.readableBytes();
+        }
+        byteCounter.accept(frame.readableBytes());
         requestFlush();
     }
 
@@ -120,6 +140,8 @@ final class Link {
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which Connection handles.
     private void writeFrames(Channel channel) {
         long byteCount = pendingBytes;
+        long replyByteCount = pendingReplyBytes;
+        pendingReplyBytes = 0;
         ByteBuf[] frames = pendingFrames.toArray(new ByteBuf[0]);
         pendingFrames.clear();
         unsentMessages.clear();
@@ -130,7 +152,8 @@ final class Link {
         }
         channel.writeAndFlush(frames[frames.length - 1]).addListener(future -> {
             writingBytes -= byteCount;
-            network.addQueuedBytes(-byteCount);
+            replyBytes -= replyByteCount;
+            byteCounter.accept(-byteCount);
         });
     }
 
@@ -174,7 +197,9 @@ final class Link {
                 network.getScheduler().getNowMs() + ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs + 1);
         pendingFrames.forEach(ByteBuf::release);
         pendingFrames.clear();
-        network.addQueuedBytes(-pendingBytes);
+        byteCounter.accept(-pendingBytes);
+        replyBytes -= pendingReplyBytes;
+        pendingReplyBytes = 0;
         pendingBytes = 0;
         unsentMessages.forEach(message -> network.reportUnsent(peer, message));
         unsentMessages.clear();

@@ -28,10 +28,16 @@ final class PeerNetwork implements Network {
     /** A link drops messages while it has this much queued. */
     static final long MAX_LINK_QUEUE_BYTES = 64 << 20;
 
-    /** While all links together have this much queued, each may queue only {@link #RESERVED_LINK_QUEUE_BYTES}. */
+    /** While all links to nodes together have this much queued, each but those for control may queue only {@link #RESERVED_LINK_QUEUE_BYTES}. */
     private static final long MAX_TOTAL_QUEUE_BYTES = 256 << 20;
 
     private static final long RESERVED_LINK_QUEUE_BYTES = 64 << 10;
+    /** Reads wait while a link has this much of their replies queued. */
+    private static final long MAX_LINK_REPLY_BYTES = 2 << 20;
+
+    /** The memory budget's share. G1 can round a value of 1 MiB up to twice its size. */
+    private static final int HEAP_SHARE_DIVISOR = 4;
+
     private static final int MAX_CLIENT_CONNECTIONS = 20_000;
 
     private final EventLoop eventLoop;
@@ -48,6 +54,11 @@ final class PeerNetwork implements Network {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Map<Lane, IntObjectMap<Link>> nodeLinks = new EnumMap<>(Lane.class);
     private final IntObjectMap<Link> clientLinks = new IntObjectHashMap<>();
+    private final MemoryBudget budget;
+    /** Links to nodes never wait for the budget. What they hold is not available to clients. */
+    private final MemoryBudget.Account nodeAccount;
+
+    private final TurnQueue clientTurns;
     private int lastClientId;
     private long totalQueuedBytes;
 
@@ -65,6 +76,10 @@ final class PeerNetwork implements Network {
         this.tls = tls;
         this.carriesTables = carriesTables;
         this.warnings = new WarningLog(scheduler);
+        this.budget = new MemoryBudget(
+                eventLoop, Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, warnings::logWarning);
+        this.nodeAccount = budget.openAccount(() -> {}, () -> {});
+        this.clientTurns = new TurnQueue(eventLoop);
         this.addressBook = new AddressBook(this::execute, warnings);
     }
 
@@ -78,11 +93,10 @@ final class PeerNetwork implements Network {
         if (link == null) {
             return;
         }
-        long queueLimit = totalQueuedBytes < MAX_TOTAL_QUEUE_BYTES ? MAX_LINK_QUEUE_BYTES : RESERVED_LINK_QUEUE_BYTES;
         if (message.getSerializedSize() > Limits.MAX_MESSAGE_BYTES) {
             warnings.logWarning("dropped a " + message.getBodyCase() + " message to peer " + peer + ": its "
                     + message.getSerializedSize() + " bytes exceed the limit of " + Limits.MAX_MESSAGE_BYTES);
-        } else if (link.getQueuedBytes() >= queueLimit) {
+        } else if (isQueueFull(link, lane, message)) {
             warnings.logWarning("dropped a message to peer " + peer + ": its " + lane + " queue is full");
         } else {
             link.enqueue(message, codec.encodeFrame(message));
@@ -90,6 +104,18 @@ final class PeerNetwork implements Network {
                 PieceArrays.recycle(message.getTransfer().getPiece().getData());
             }
         }
+    }
+
+    @Override
+    public boolean canSendReply(int peer, Lane lane) {
+        Link link = peer == nodeId ? null : peer < 0 ? clientLinks.get(peer) : getNodeLink(peer, lane);
+        if (link == null) {
+            return true;
+        } else if (budget.isExhausted() || totalQueuedBytes >= MAX_TOTAL_QUEUE_BYTES / 2) {
+            // Unlike nodes, clients are too many for one reply each.
+            return link.getReplyBytes() == 0 && (peer > 0 || !budget.isExhausted());
+        }
+        return link.getReplyBytes() < MAX_LINK_REPLY_BYTES;
     }
 
     @Override
@@ -128,6 +154,15 @@ final class PeerNetwork implements Network {
 
     void addQueuedBytes(long byteCount) {
         totalQueuedBytes += byteCount;
+        nodeAccount.addBytes(byteCount);
+    }
+
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    TurnQueue getClientTurns() {
+        return clientTurns;
     }
 
     ChannelFuture openChannel(InetSocketAddress address) {
@@ -223,6 +258,16 @@ final class PeerNetwork implements Network {
                 || !(error instanceof IOException)) {
             warnings.logWarning("refused the connection with " + channel.remoteAddress() + ": " + error.getMessage());
         }
+    }
+
+    private boolean isQueueFull(Link link, Lane lane, Envelope message) {
+        long queuedBytes = link.getQueuedBytes();
+        boolean isOverReserve = link.getPeer() < 0
+                ? budget.isExhausted() && queuedBytes + message.getSerializedSize() > RESERVED_LINK_QUEUE_BYTES
+                : lane != Lane.CONTROL
+                        && totalQueuedBytes >= MAX_TOTAL_QUEUE_BYTES
+                        && queuedBytes >= RESERVED_LINK_QUEUE_BYTES;
+        return isOverReserve || queuedBytes >= MAX_LINK_QUEUE_BYTES;
     }
 
     private Link getNodeLink(int peer, Lane lane) {

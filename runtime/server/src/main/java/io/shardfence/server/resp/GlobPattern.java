@@ -11,6 +11,15 @@ record GlobPattern(ByteString pattern) {
 
     private static final int MISMATCH = -1;
 
+    /** Returns a bound on the pattern bytes that matching reads for each byte of a text. */
+    int getCostPerByte() {
+        int starIndex = 0;
+        while (starIndex < pattern.size() && getByte(starIndex) != '*') {
+            starIndex++;
+        }
+        return Math.max(1, pattern.size() - starIndex);
+    }
+
     boolean matches(ByteString text) {
         int patternIndex = 0;
         int textIndex = 0;

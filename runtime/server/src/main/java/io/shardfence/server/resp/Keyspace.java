@@ -14,8 +14,9 @@ interface Keyspace {
     /** Above a failover or a cutover, and below the shortest default timeout of a stock client, Jedis's 2 s. */
     long TIMEOUT_MS = Long.getLong("shardfence.resp.timeoutMs", 1_800);
 
-    /** Pending operations take effect in any order, except unconditional SETs of one key, which keep theirs. */
-    Cancellable execute(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback);
+    /** Pending operations take effect in any order, except unconditional SETs of one key, which keep theirs. A GET may end with {@link DataResult#NO_REPLY_SPACE} if {@code maxValueBytes} is below the limit of a value. */
+    Cancellable execute(
+            OperationKind kind, ByteString key, ByteString value, int maxValueBytes, Consumer<DataResult> callback);
 
     void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback);
 
@@ -23,8 +24,14 @@ interface Keyspace {
         return new Keyspace() {
             @Override
             public Cancellable execute(
-                    OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
-                return client.execute(kind, key, value, TIMEOUT_MS, callback);
+                    OperationKind kind,
+                    ByteString key,
+                    ByteString value,
+                    int maxValueBytes,
+                    Consumer<DataResult> callback) {
+                return kind == OperationKind.OPERATION_KIND_GET
+                        ? client.readValue(key, maxValueBytes, TIMEOUT_MS, callback)
+                        : client.execute(kind, key, value, TIMEOUT_MS, callback);
             }
 
             @Override

@@ -34,8 +34,10 @@ final class MultiKeyExecution implements Execution {
             int index = startedCount++;
             window.addOperation(kind, keys.get(index), ByteString.EMPTY, result -> {
                 recordResult(index, result);
+                window.getMemory().bytes.addBytes(result.value().size());
                 if (isFullyStarted() && finishedCount == startedCount) {
                     onReply.accept(createReply());
+                    window.getMemory().bytes.addBytes(-valueBytes);
                 }
             });
         }

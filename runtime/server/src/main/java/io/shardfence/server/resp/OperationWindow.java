@@ -1,49 +1,66 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.routing.DataResult;
+import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
-/** Runs one connection's operations concurrently, up to a limit, so that those on one key take effect in order. */
+/** Runs one connection's operations concurrently, within its memory, so that those on one key take effect in order. */
 final class OperationWindow {
     static final int MAX_OPERATION_COUNT = 1_024;
 
-    private static final int MAX_RESERVED_BYTES = 8 << 20;
-    /** A read's size is unknown until it returns, so it reserves the size of recent values, and at least this. */
-    private static final int MIN_READ_RESERVATION_BYTES = 32 << 10;
+    private static final int MAX_EXPECTED_BYTES = 8 << 20;
+    /** A read reserves twice the size of recent values, and at least this. It is repeated if its value is longer. */
+    private static final int MIN_READ_RESERVATION_BYTES = 8 << 10;
+
+    private static final int READ_RESERVATION_GROWTH = 16;
+    /** A smaller value is copied, because it would keep the whole message that brought it in memory. */
+    private static final int MIN_ALIASED_VALUE_BYTES = 256 << 10;
 
     private static final DataResult CANCELLED_RESULT = new DataResult(
             DataResult.Status.UNAVAILABLE,
             ByteString.EMPTY,
             "the write was not applied, because its client closed the connection before the reply");
 
-    private final Executor executor;
     private final Keyspace keyspace;
+    private final ConnectionMemory memory;
     private final Runnable onProgress;
     /** The keys that have an unfinished operation. */
     private final Map<ByteString, KeyQueue> keyQueues = new HashMap<>();
+    /** The operations that wait only for memory. The oldest goes first, because later replies wait for its own. */
+    private final PriorityQueue<QueuedOperation> ready =
+            new PriorityQueue<>(Comparator.comparingLong(operation -> operation.index));
 
     private final Map<QueuedOperation, Cancellable> runningWrites = new HashMap<>();
-
     private boolean writesCancelled;
+    private boolean closed;
+    private long nextIndex;
     private int operationCount;
-    private int reservedBytes;
     private int recentValueBytes;
 
-    OperationWindow(Executor executor, Keyspace keyspace, Runnable onProgress) {
-        this.executor = executor;
+    OperationWindow(Keyspace keyspace, ConnectionMemory memory, Runnable onProgress) {
         this.keyspace = keyspace;
+        this.memory = memory;
         this.onProgress = onProgress;
     }
 
+    ConnectionMemory getMemory() {
+        return memory;
+    }
+
     boolean hasCapacity() {
-        return operationCount < MAX_OPERATION_COUNT && reservedBytes < MAX_RESERVED_BYTES;
+        return operationCount < MAX_OPERATION_COUNT
+                && ready.isEmpty()
+                && (long) operationCount * recentValueBytes < MAX_EXPECTED_BYTES;
     }
 
     int getOperationCount() {
@@ -54,13 +71,34 @@ final class OperationWindow {
         return operationCount == 0;
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
+    void requestTurn() {
+        onProgress.run();
+    }
+
+    /** {@code callback} may run within the call. */
     void addOperation(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
         KeyQueue queue = keyQueues.computeIfAbsent(key, KeyQueue::new);
-        QueuedOperation operation = new QueuedOperation(queue, kind, value, callback);
         operationCount++;
-        reservedBytes += operation.reservationBytes;
-        queue.waiting.add(operation);
-        queue.startOperations();
+        queue.waiting.add(new QueuedOperation(queue, kind, value, callback));
+        queue.releaseOperations();
+        startReadyOperations();
+    }
+
+    void startReadyOperations() {
+        while (!ready.isEmpty()) {
+            QueuedOperation operation = ready.element();
+            if (closed || (writesCancelled && operation.isWrite())) {
+                ready.remove().finishOperation(CANCELLED_RESULT);
+            } else if (operation.reserveMemory()) {
+                ready.remove().startOperation();
+            } else {
+                return;
+            }
+        }
     }
 
     /** Lets no write of this connection, present or future, make another attempt. */
@@ -69,62 +107,57 @@ final class OperationWindow {
         runningWrites.values().forEach(Cancellable::cancel);
     }
 
-    private void startOperation(QueuedOperation operation) {
-        if (!operation.isWrite()) {
-            keyspace.execute(operation.kind, operation.queue.key, operation.value, operation);
-        } else if (writesCancelled) {
-            executor.execute(() -> operation.accept(CANCELLED_RESULT));
-        } else {
-            runningWrites.put(
-                    operation, keyspace.execute(operation.kind, operation.queue.key, operation.value, operation));
-        }
+    /** Also fails the reads that have not started, because no reply can be sent any more. */
+    void close() {
+        closed = true;
+        cancelWrites();
     }
 
-    /** Runs one operation at a time, or any number of unconditional SETs, which the keyspace itself keeps in order. */
+    /** Releases one operation at a time, or any number of unconditional SETs, which the keyspace keeps in order. */
     private final class KeyQueue {
         private final ByteString key;
         private final ArrayDeque<QueuedOperation> waiting = new ArrayDeque<>(1);
-        private int runningCount;
-        private boolean runningSets;
+        private int releasedCount;
+        private boolean releasedSets;
 
         KeyQueue(ByteString key) {
             this.key = key;
         }
 
-        void startOperations() {
+        void releaseOperations() {
             while (!waiting.isEmpty()
-                    && (runningCount == 0 || (runningSets && waiting.element().isSet()))) {
+                    && (releasedCount == 0 || (releasedSets && waiting.element().isSet()))) {
                 QueuedOperation operation = waiting.remove();
-                runningCount++;
-                runningSets = operation.isSet();
-                startOperation(operation);
+                releasedCount++;
+                releasedSets = operation.isSet();
+                ready.add(operation);
             }
         }
 
         void onOperationFinished() {
-            runningCount--;
-            startOperations();
-            if (runningCount == 0) {
+            releasedCount--;
+            releaseOperations();
+            if (releasedCount == 0) {
                 keyQueues.remove(key);
             }
         }
     }
 
-    private final class QueuedOperation implements Consumer<DataResult> {
+    private final class QueuedOperation {
+        private final long index = nextIndex++;
         private final KeyQueue queue;
         private final OperationKind kind;
         private final ByteString value;
         private final Consumer<DataResult> callback;
-        private final int reservationBytes;
+        private int minReservationBytes = MIN_READ_RESERVATION_BYTES;
+        private int reservedBytes;
+        private int transferBytes;
 
         QueuedOperation(KeyQueue queue, OperationKind kind, ByteString value, Consumer<DataResult> callback) {
             this.queue = queue;
             this.kind = kind;
             this.value = value;
             this.callback = callback;
-            this.reservationBytes = kind == OperationKind.OPERATION_KIND_GET
-                    ? Math.max(MIN_READ_RESERVATION_BYTES, recentValueBytes)
-                    : queue.key.size() + value.size();
         }
 
         boolean isWrite() {
@@ -135,15 +168,66 @@ final class OperationWindow {
             return kind == OperationKind.OPERATION_KIND_SET;
         }
 
-        @Override
-        public void accept(DataResult result) {
+        /** The bytes of a write were reserved when it was parsed. */
+        boolean reserveMemory() {
+            if (kind == OperationKind.OPERATION_KIND_GET && reservedBytes == 0) {
+                int byteCount = Math.min(Limits.MAX_VALUE_BYTES, Math.max(minReservationBytes, 2 * recentValueBytes));
+                if (!memory.reserveBytes(byteCount)) {
+                    return false;
+                }
+                reservedBytes = byteCount;
+            }
+            int valueBytes = reservedBytes + value.size();
+            if (valueBytes > MemoryBudget.GUARANTEED_BYTES) {
+                if (!memory.reserveTransfer(valueBytes)) {
+                    return false;
+                }
+                transferBytes = valueBytes;
+            }
+            return true;
+        }
+
+        void startOperation() {
+            memory.runningOperationCount++;
+            Cancellable running = keyspace.execute(kind, queue.key, value, reservedBytes, this::onResult);
+            if (isWrite()) {
+                runningWrites.put(this, running);
+            }
+        }
+
+        void finishOperation(DataResult result) {
             operationCount--;
-            runningWrites.remove(this);
-            reservedBytes -= reservationBytes;
-            recentValueBytes = Math.max(result.value().size(), recentValueBytes - recentValueBytes / 16);
             queue.onOperationFinished();
             callback.accept(result);
+            releaseMemory();
+        }
+
+        private void onResult(DataResult result) {
+            memory.runningOperationCount--;
+            runningWrites.remove(this);
+            int valueBytes = result.value().size();
+            if (result.equals(DataResult.NO_REPLY_SPACE)) {
+                minReservationBytes = READ_RESERVATION_GROWTH * reservedBytes;
+                releaseMemory();
+                ready.add(this);
+            } else {
+                recentValueBytes = Math.max(valueBytes, recentValueBytes - recentValueBytes / 16);
+                finishOperation(valueBytes == 0 || valueBytes >= MIN_ALIASED_VALUE_BYTES ? result : copyValue(result));
+            }
+            startReadyOperations();
             onProgress.run();
+        }
+
+        private void releaseMemory() {
+            memory.bytes.addBytes(-reservedBytes);
+            memory.transfers.addBytes(-transferBytes);
+            reservedBytes = 0;
+            transferBytes = 0;
+        }
+
+        private static DataResult copyValue(DataResult result) {
+            ByteString copy = UnsafeByteOperations.unsafeWrap(result.value().toByteArray());
+            return new DataResult(result.status(), copy, result.reason());
         }
     }
 }

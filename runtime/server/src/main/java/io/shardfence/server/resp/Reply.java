@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.shardfence.routing.DataResult;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.List;
 
 /** A reply. The two protocol versions differ only in how they encode a null and a map. */
@@ -15,10 +16,14 @@ sealed interface Reply {
     /** An upper bound on a type byte, a length and two line ends. */
     int FRAMING_BYTES = 16;
 
-    void writeTo(ByteBuf output, Protocol protocol);
+    /** What the objects of a part take on the heap, beyond its encoded size. */
+    int PART_OVERHEAD_BYTES = 64;
 
-    /** Returns an upper bound on the encoded size. */
-    int getByteCount();
+    /** Appends the pieces that are written one after the other, so that no buffer has to hold a whole large reply. */
+    void addParts(Protocol protocol, Collection<Part> parts);
+
+    /** Returns the sum over the parts. */
+    long getMemoryBytes();
 
     static Reply createStatus(String text) {
         return new Line('+', text);
@@ -65,9 +70,27 @@ sealed interface Reply {
         output.writeByte('\r').writeByte('\n');
     }
 
-    record Line(char type, String text) implements Reply {
+    /** A reply without elements, or the header of one with elements. */
+    sealed interface Part extends Reply {
+        void writeTo(ByteBuf output);
+
+        /** Returns an upper bound on the encoded size. */
+        int getByteCount();
+
         @Override
-        public void writeTo(ByteBuf output, Protocol protocol) {
+        default void addParts(Protocol protocol, Collection<Part> parts) {
+            parts.add(this);
+        }
+
+        @Override
+        default long getMemoryBytes() {
+            return (long) PART_OVERHEAD_BYTES + getByteCount();
+        }
+    }
+
+    record Line(char type, String text) implements Part {
+        @Override
+        public void writeTo(ByteBuf output) {
             writeLine(output, type, text);
         }
 
@@ -77,10 +100,13 @@ sealed interface Reply {
         }
     }
 
-    record Null() implements Reply {
+    /** A line whose text fits the framing, so that its size is the same in both protocols. */
+    record Header(char type, String text) implements Part {
+        static final int MEMORY_BYTES = PART_OVERHEAD_BYTES + FRAMING_BYTES;
+
         @Override
-        public void writeTo(ByteBuf output, Protocol protocol) {
-            ByteBufUtil.writeAscii(output, protocol == Protocol.RESP3 ? "_\r\n" : "$-1\r\n");
+        public void writeTo(ByteBuf output) {
+            writeLine(output, type, text);
         }
 
         @Override
@@ -89,9 +115,21 @@ sealed interface Reply {
         }
     }
 
-    record Bulk(ByteString bytes) implements Reply {
+    record Null() implements Reply {
         @Override
-        public void writeTo(ByteBuf output, Protocol protocol) {
+        public void addParts(Protocol protocol, Collection<Part> parts) {
+            parts.add(protocol == Protocol.RESP3 ? new Header('_', "") : new Header('$', "-1"));
+        }
+
+        @Override
+        public long getMemoryBytes() {
+            return Header.MEMORY_BYTES;
+        }
+    }
+
+    record Bulk(ByteString bytes) implements Part {
+        @Override
+        public void writeTo(ByteBuf output) {
             writeLine(output, '$', Integer.toString(bytes.size()));
             output.writeBytes(bytes.asReadOnlyByteBuffer()).writeByte('\r').writeByte('\n');
         }
@@ -105,19 +143,18 @@ sealed interface Reply {
     /** If {@code isMap}, the elements are alternately keys and values. */
     record Aggregate(List<Reply> elements, boolean isMap) implements Reply {
         @Override
-        public void writeTo(ByteBuf output, Protocol protocol) {
-            if (isMap && protocol == Protocol.RESP3) {
-                writeLine(output, '%', Integer.toString(elements.size() / 2));
-            } else {
-                writeLine(output, '*', Integer.toString(elements.size()));
-            }
-            elements.forEach(element -> element.writeTo(output, protocol));
+        public void addParts(Protocol protocol, Collection<Part> parts) {
+            parts.add(
+                    isMap && protocol == Protocol.RESP3
+                            ? new Header('%', Integer.toString(elements.size() / 2))
+                            : new Header('*', Integer.toString(elements.size())));
+            elements.forEach(element -> element.addParts(protocol, parts));
         }
 
         @Override
-        public int getByteCount() {
-            return FRAMING_BYTES
-                    + elements.stream().mapToInt(Reply::getByteCount).sum();
+        public long getMemoryBytes() {
+            return Header.MEMORY_BYTES
+                    + elements.stream().mapToLong(Reply::getMemoryBytes).sum();
         }
     }
 }

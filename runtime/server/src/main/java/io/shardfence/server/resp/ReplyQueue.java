@@ -2,111 +2,121 @@ package io.shardfence.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one connection's replies in the order of their commands, and accounts for the bytes not yet sent. */
+/** Writes one connection's replies in the order of their commands, and accounts for them until they are sent. */
 final class ReplyQueue {
     private static final int MAX_REPLY_COUNT = 4_096;
-    /** Large, because many clients write a whole pipeline before they read any reply. */
-    private static final long MAX_CONNECTION_BYTES = 64 << 20;
-
-    private static final long MAX_SERVER_BYTES = 128 << 20;
-    /** What a connection may buffer even when the others have used up MAX_SERVER_BYTES. */
-    private static final long GUARANTEED_BYTES = 16 << 10;
-
+    /** Replies are encoded only about this far ahead of the socket. */
     private static final int WRITE_BATCH_BYTES = 256 << 10;
 
     private final Channel channel;
-    private final Usage serverUsage;
+    private final ConnectionMemory memory;
     private final Runnable onProgress;
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
-    private long bufferedBytes;
+    /** The parts of the replies that are next in order. */
+    private final ArrayDeque<Reply.Part> parts = new ArrayDeque<>();
 
-    /** The unsent bytes of all connections. */
-    static final class Usage {
-        private long bufferedBytes;
-    }
+    private int writingBytes;
 
     private final class Slot implements Consumer<Reply> {
         private final Protocol protocol;
+        private final int commandBytes;
         private @Nullable Reply reply;
-        private int byteCount;
+        private long replyBytes;
 
-        Slot(Protocol protocol) {
+        Slot(Protocol protocol, int commandBytes) {
             this.protocol = protocol;
+            this.commandBytes = commandBytes;
         }
 
         @Override
         public void accept(Reply value) {
             reply = value;
-            byteCount = value.getByteCount();
-            addBufferedBytes(byteCount);
+            replyBytes = value.getMemoryBytes();
+            memory.bytes.addBytes(replyBytes - commandBytes);
             onProgress.run();
         }
     }
 
-    ReplyQueue(Channel channel, Usage serverUsage, Runnable onProgress) {
+    ReplyQueue(Channel channel, ConnectionMemory memory, Runnable onProgress) {
         this.channel = channel;
-        this.serverUsage = serverUsage;
+        this.memory = memory;
         this.onProgress = onProgress;
     }
 
-    /** Reserves the next position in the order, and returns the function that fills it. */
-    Consumer<Reply> reserveSlot(Protocol protocol) {
-        Slot slot = new Slot(protocol);
+    /** Reserves the next position in the order, and returns the function that fills it and frees the command's bytes. */
+    Consumer<Reply> reserveSlot(Protocol protocol, int commandBytes) {
+        Slot slot = new Slot(protocol, commandBytes);
         slots.add(slot);
         return slot;
     }
 
     boolean hasCapacity() {
-        long maxBytes = serverUsage.bufferedBytes < MAX_SERVER_BYTES ? MAX_CONNECTION_BYTES : GUARANTEED_BYTES;
-        return slots.size() < MAX_REPLY_COUNT && bufferedBytes < maxBytes;
+        return slots.size() < MAX_REPLY_COUNT;
     }
 
     /** Returns whether every reserved reply has been sent. */
     boolean isEmpty() {
-        return slots.isEmpty() && bufferedBytes == 0;
+        return slots.isEmpty() && parts.isEmpty() && writingBytes == 0;
     }
 
-    /** On a closed channel the writes fail, which releases their bytes just the same. */
+    /** Returns whether the socket has not accepted all that was written. */
+    boolean isWriting() {
+        return writingBytes > 0;
+    }
+
+    /** Writes one batch. On a closed channel the write fails, which releases its bytes just the same. */
     void writeReadyReplies() {
-        for (int byteCount = getBatchBytes(); byteCount > 0; byteCount = getBatchBytes()) {
+        int byteCount = writingBytes < WRITE_BATCH_BYTES ? collectParts() : 0;
+        if (byteCount > 0) {
             writeBatch(byteCount);
         }
     }
 
-    private int getBatchBytes() {
+    /** Returns an upper bound on the encoded size of the next batch. */
+    private int collectParts() {
         int byteCount = 0;
-        for (Slot slot : slots) {
-            if (slot.reply == null || byteCount >= WRITE_BATCH_BYTES) {
+        for (var iterator = parts.iterator(); iterator.hasNext() && byteCount < WRITE_BATCH_BYTES; ) {
+            byteCount += iterator.next().getByteCount();
+        }
+        while (byteCount < WRITE_BATCH_BYTES && !slots.isEmpty()) {
+            Slot slot = slots.element();
+            if (slot.reply == null) {
                 break;
             }
-            byteCount += slot.byteCount;
+            slots.remove();
+            slot.reply.addParts(slot.protocol, parts);
+            byteCount += (int) Math.min(WRITE_BATCH_BYTES, slot.replyBytes);
         }
         return byteCount;
     }
 
-    private void writeBatch(int byteCount) {
-        ByteBuf output = channel.alloc().ioBuffer(byteCount);
-        for (int remainingBytes = byteCount; remainingBytes > 0; ) {
-            Slot slot = slots.remove();
-            Objects.requireNonNull(slot.reply).writeTo(output, slot.protocol);
-            remainingBytes -= slot.byteCount;
-        }
+    private void writeBatch(int expectedBytes) {
+        int firstPartBytes = parts.element().getByteCount();
+        ByteBuf output = channel.alloc().ioBuffer(Math.max(firstPartBytes, expectedBytes));
+        long memoryBytes = 0;
+        do {
+            Reply.Part part = parts.remove();
+            part.writeTo(output);
+            memoryBytes += part.getMemoryBytes();
+        } while (!parts.isEmpty() && parts.element().getByteCount() <= output.writableBytes());
+        int byteCount = output.readableBytes();
+        long releasedBytes = memoryBytes;
+        writingBytes += byteCount;
+        memory.hasUnsentOutput = true;
         var unused = channel.writeAndFlush(output).addListener(write -> {
-            addBufferedBytes(-byteCount);
+            writingBytes -= byteCount;
+            memory.hasUnsentOutput = writingBytes > 0 || !parts.isEmpty();
+            memory.bytes.addBytes(-releasedBytes);
+            memory.bytes.recordProgress(ClientWait.OUTPUT);
             if (!write.isSuccess()) {
                 var unusedClose = channel.close();
             }
             onProgress.run();
         });
-    }
-
-    private void addBufferedBytes(int byteCount) {
-        bufferedBytes += byteCount;
-        serverUsage.bufferedBytes += byteCount;
     }
 }

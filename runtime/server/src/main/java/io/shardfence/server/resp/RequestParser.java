@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,41 @@ final class RequestParser {
     private static final int INCOMPLETE = -1;
     private static final int INVALID = -2;
 
+    /** What an argument takes on the heap beyond its bytes, with its operation and its element of the reply. */
+    private static final int ARGUMENT_OVERHEAD_BYTES = 128;
+    /** A line that is longer than this, and not yet complete, needs a reservation. */
+    private static final int SHORT_LINE_BYTES = 4 << 10;
+
+    private final IntPredicate memory;
     private List<ByteString> arguments = new ArrayList<>();
     private int missingArgumentCount;
     /** The bytes of the current argument that are still to be read, or INCOMPLETE before its header. */
     private int argumentLength = INCOMPLETE;
 
+    private byte @Nullable [] argument;
     private long commandBytes;
     private boolean skipping;
+    private int reservedBytes;
+    private boolean awaitingMemory;
+
+    /** {@code memory} reserves a number of bytes, or refuses. */
+    RequestParser(IntPredicate memory) {
+        this.memory = memory;
+    }
+
+    /** Returns whether the last call returned null for lack of memory, and not of input. */
+    boolean isAwaitingMemory() {
+        return awaitingMemory;
+    }
+
+    /** Hands over the reservation for the last request, or for an incomplete one that is abandoned. */
+    int takeReservedBytes() {
+        int byteCount = reservedBytes;
+        reservedBytes = 0;
+        argument = null;
+        arguments = new ArrayList<>();
+        return byteCount;
+    }
 
     boolean isBetweenCommands() {
         return missingArgumentCount == 0;
@@ -41,6 +70,7 @@ final class RequestParser {
     /** Consumes what it can of {@code input}, and returns the next request or null if more bytes are needed. */
     @Nullable
     Request parseRequest(ByteBuf input, boolean authenticated) {
+        awaitingMemory = false;
         while (input.isReadable()) {
             int startIndex = input.readerIndex();
             Request request = parseElement(input, authenticated);
@@ -67,7 +97,6 @@ final class RequestParser {
         missingArgumentCount = count;
         commandBytes = 0;
         skipping = false;
-        arguments = new ArrayList<>();
         return count > maxCount ? refuseCommand(count + " arguments exceed the limit of " + maxCount) : null;
     }
 
@@ -92,26 +121,40 @@ final class RequestParser {
     }
 
     private @Nullable Request parseBulkBody(ByteBuf input) {
-        if (skipping) {
-            int skippedBytes = Math.min(argumentLength, input.readableBytes());
-            input.skipBytes(skippedBytes);
-            argumentLength -= skippedBytes;
+        if (!skipping && argument == null) {
+            if (!reserveBytes(ARGUMENT_OVERHEAD_BYTES + argumentLength)) {
+                return null;
+            }
+            argument = new byte[argumentLength];
         }
-        if (input.readableBytes() < argumentLength + LINE_END_BYTES) {
+        int byteCount = Math.min(argumentLength, input.readableBytes());
+        byte[] bytes = argument;
+        if (bytes == null) {
+            input.skipBytes(byteCount);
+        } else {
+            input.readBytes(bytes, bytes.length - argumentLength, byteCount);
+        }
+        argumentLength -= byteCount;
+        if (input.readableBytes() < LINE_END_BYTES) {
             return null;
         }
-        byte[] argument = new byte[argumentLength];
-        input.readBytes(argument);
         if (input.readByte() != '\r' || input.readByte() != '\n') {
             return new Request.Malformed("expected CRLF after a bulk string");
         }
         argumentLength = INCOMPLETE;
         missingArgumentCount--;
-        if (skipping) {
+        if (bytes == null) {
             return null;
         }
-        arguments.add(UnsafeByteOperations.unsafeWrap(argument));
+        argument = null;
+        arguments.add(UnsafeByteOperations.unsafeWrap(bytes));
         return missingArgumentCount == 0 ? new Request.Command(arguments) : null;
+    }
+
+    private boolean reserveBytes(int byteCount) {
+        awaitingMemory = !memory.test(byteCount);
+        reservedBytes += awaitingMemory ? 0 : byteCount;
+        return !awaitingMemory;
     }
 
     private Request refuseCommand(String reason) {
@@ -142,10 +185,17 @@ final class RequestParser {
         return INCOMPLETE;
     }
 
-    private static @Nullable Request parseInline(ByteBuf input) {
+    private @Nullable Request parseInline(ByteBuf input) {
         int length = input.bytesBefore(Math.min(MAX_INLINE_BYTES, input.readableBytes()), (byte) '\n');
         if (length >= 0) {
-            return InlineCommands.parseLine(input.readSlice(length + 1));
+            // At most every other byte begins an argument.
+            return reserveBytes((length + 1) * ARGUMENT_OVERHEAD_BYTES / 2)
+                    ? InlineCommands.parseLine(input.readSlice(length + 1))
+                    : null;
+        } else if (input.readableBytes() > SHORT_LINE_BYTES
+                && reservedBytes < MAX_INLINE_BYTES
+                && !reserveBytes(MAX_INLINE_BYTES)) {
+            return null;
         }
         return input.readableBytes() < MAX_INLINE_BYTES
                 ? null

@@ -2,12 +2,16 @@ package io.shardfence.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.shardfence.transport.MemoryBudget;
+import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,47 +27,57 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private static final Logger LOG = LoggerFactory.getLogger(RespConnection.class);
 
+    private static final int MAX_READ_BYTES = 16 << 10;
+    /** Reading stops at this much unparsed input, or at MAX_READ_BYTES once a quarter of the budget is used. */
+    private static final int MAX_INPUT_BYTES = 128 << 10;
+
+    private static final int MAX_TURN_COMMAND_COUNT = 1_024;
+
     private final Channel channel;
     private final Handshake handshake;
+    private final MemoryBudget budget;
+    private final Runnable turnTrigger;
+    private final ConnectionMemory memory;
     private final CommandDispatcher dispatcher;
-    private final RequestParser parser = new RequestParser();
+    private final RequestParser parser;
     private final OperationWindow window;
     private final ReplyQueue replies;
     private final InputHistory history;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
+    private int countedInputBytes;
     private @Nullable StartingCommand startingCommand;
-    private boolean advanceRequested;
     private boolean hasNewInput;
     private boolean readDelayed;
     private boolean inputEnded;
+    private boolean endedAsBatch;
     /** No further command is parsed, and the channel closes once the replies are sent. */
     private boolean closing;
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
-    RespConnection(
-            Channel channel,
-            Keyspace keyspace,
-            Handshake handshake,
-            ReplyQueue.Usage serverUsage,
-            LoopMonitor monitor) {
-        this.history = new InputHistory(monitor);
+    RespConnection(Channel channel, RouterContext router, Handshake handshake) {
         this.channel = channel;
         this.handshake = handshake;
-        this.dispatcher = new CommandDispatcher(keyspace, handshake);
-        this.window = new OperationWindow(channel.eventLoop(), keyspace, this::requestAdvance);
-        this.replies = new ReplyQueue(channel, serverUsage, this::requestAdvance);
+        this.budget = router.memoryBudget();
+        this.turnTrigger = router.turns().createTrigger(this::runTurn);
+        this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
+        this.dispatcher = new CommandDispatcher(router.keyspace(), handshake);
+        this.parser = new RequestParser(memory::reserveBytes);
+        this.window = new OperationWindow(router.keyspace(), memory, turnTrigger);
+        this.replies = new ReplyQueue(channel, memory, turnTrigger);
+        this.history = new InputHistory(router.monitor());
     }
 
     /** Answers the commands that have started, and then closes. */
     void closeGracefully() {
         closing = true;
-        requestAdvance();
+        turnTrigger.run();
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2 << 10, MAX_READ_BYTES));
         // There is no idle timeout, so a client whose host has failed would count toward the connection limit for ever.
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (!handshake.isAuthenticated()) {
@@ -79,25 +93,38 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         history.recordInput(replies.isEmpty() && !input.isReadable() && parser.isBetweenCommands());
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
         hasNewInput = true;
-        requestAdvance();
+        countInputBytes();
+        memory.bytes.recordInput();
+        int maxInputBytes = budget.getUsedBytes() < budget.getLimitBytes() / 4 ? MAX_INPUT_BYTES : MAX_READ_BYTES;
+        if (memory.bytes.isOverLimit() && input.readableBytes() > MAX_INPUT_BYTES + 2 * MAX_READ_BYTES) {
+            // When a client closes, Netty reads all of its input, even while reading is off.
+            abortConnection();
+        } else if (input.readableBytes() >= maxInputBytes) {
+            channel.config().setAutoRead(false);
+        }
+        turnTrigger.run();
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof ChannelInputShutdownEvent || SslCloseCompletionEvent.SUCCESS.equals(event)) {
+            endedAsBatch = inputEnded ? endedAsBatch : history.isBatch();
             inputEnded = true;
-            if (!history.isBatch()) {
+            if (!endedAsBatch) {
                 window.cancelWrites();
             }
-            requestAdvance();
+            turnTrigger.run();
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closing = true;
-        window.cancelWrites();
-        requestAdvance();
+        if (!endedAsBatch) {
+            window.close();
+        }
+        memory.close();
+        turnTrigger.run();
     }
 
     @Override
@@ -105,59 +132,80 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         if (!(cause instanceof IOException) && !(cause.getCause() instanceof IOException)) {
             LOG.warn("closing RESP connection from {}", channel.remoteAddress(), cause);
         }
-        closeChannel();
-    }
-
-    /** Deferred, so that all the results of one event loop turn leave in one write. */
-    private void requestAdvance() {
-        if (!advanceRequested) {
-            advanceRequested = true;
-            channel.eventLoop().execute(this::advanceConnection);
-        }
+        abortConnection();
     }
 
     private void resumeReading() {
         readDelayed = false;
-        advanceConnection();
-    }
-
-    private void advanceConnection() {
-        advanceRequested = false;
-        startCommands();
-        replies.writeReadyReplies();
-        if (closing && replies.isEmpty()) {
-            closeChannel();
+        if (input.isReadable() || inputEnded) {
+            turnTrigger.run();
+        } else {
+            channel.config().setAutoRead(true);
         }
     }
 
-    private void startCommands() {
+    /** One turn serves all the results of a poll, so that their replies leave in one write. */
+    private void runTurn() {
         int previousDepth = window.getOperationCount();
-        boolean needsInput = false;
-        while (advanceStartingCommand() && !closing && window.hasCapacity() && replies.hasCapacity()) {
-            Request request = parser.parseRequest(input, handshake.isAuthenticated());
-            if (request == null) {
-                needsInput = true;
-                closing = inputEnded;
-                break;
-            }
-            Execution execution = createExecution(request);
-            startingCommand = new StartingCommand(execution, replies.reserveSlot(handshake.getProtocol()));
-        }
+        window.startReadyOperations();
+        boolean needsInput = startCommands();
         if (hasNewInput) {
             hasNewInput = false;
             delayReading(window.getOperationCount() - previousDepth);
         }
-        if (closing || !input.isReadable()) {
-            input.release();
-            input = Unpooled.EMPTY_BUFFER;
-        } else if (needsInput) {
-            input.discardSomeReadBytes();
-        }
+        trimInput();
         // Netty's epoll transport closes a half-closed channel on which reading resumes, which would lose the replies.
         if (!inputEnded) {
             // A closing connection reads and discards, because unread input would turn the close into a reset.
             channel.config().setAutoRead(closing || (!readDelayed && (needsInput || !input.isReadable())));
         }
+        replies.writeReadyReplies();
+        boolean isInsideCommand = needsInput && (input.isReadable() || !parser.isBetweenCommands());
+        memory.bytes.setClientWait(
+                replies.isWriting() ? ClientWait.OUTPUT : isInsideCommand ? ClientWait.INPUT : ClientWait.NONE);
+        memory.finishTurn();
+        if (closing && replies.isEmpty()) {
+            var unused = channel.close();
+        }
+    }
+
+    /** Returns whether it stopped for lack of input. */
+    private boolean startCommands() {
+        int commandCount = 0;
+        while (advanceStartingCommand() && !closing && window.hasCapacity() && replies.hasCapacity()) {
+            if (commandCount++ == MAX_TURN_COMMAND_COUNT) {
+                turnTrigger.run();
+                return false;
+            }
+            Request request = parser.parseRequest(input, handshake.isAuthenticated());
+            if (request == null) {
+                closing = inputEnded && !parser.isAwaitingMemory();
+                return !parser.isAwaitingMemory();
+            }
+            memory.bytes.recordProgress(ClientWait.INPUT);
+            Execution execution = createExecution(request);
+            startingCommand = new StartingCommand(
+                    execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
+        }
+        return false;
+    }
+
+    /** Frees the input that was parsed, or that will not be. */
+    private void trimInput() {
+        if (closing) {
+            memory.bytes.addBytes(-parser.takeReservedBytes());
+        }
+        if (closing || input.readableBytes() < input.capacity() / 4) {
+            ByteBuf previous = input;
+            input = closing || !previous.isReadable() ? Unpooled.EMPTY_BUFFER : previous.copy();
+            previous.release();
+        }
+        countInputBytes();
+    }
+
+    private void countInputBytes() {
+        memory.bytes.addBytes(input.capacity() - countedInputBytes);
+        countedInputBytes = input.capacity();
     }
 
     /** Reading a deep pipeline command by command would cost a wake-up and a message to a shard for each command. */
@@ -192,12 +240,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void closeIfUnauthenticated() {
         if (!handshake.isAuthenticated()) {
-            closeChannel();
+            abortConnection();
         }
     }
 
-    private void closeChannel() {
-        window.cancelWrites();
-        var unused = channel.close();
+    /** Closes below the TLS handler, which would wait for a client that does not read. */
+    private void abortConnection() {
+        closing = true;
+        window.close();
+        channel.unsafe().close(channel.voidPromise());
     }
 }

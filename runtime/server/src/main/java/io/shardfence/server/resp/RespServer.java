@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.EventExecutor;
 import io.shardfence.routing.ClusterClient;
+import io.shardfence.transport.MemoryBudget;
+import io.shardfence.transport.TurnQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,36 +16,39 @@ import org.jspecify.annotations.Nullable;
 public final class RespServer {
     static final int MAX_CONNECTION_COUNT = 10_000;
 
-    private final LoopMonitor monitor;
-    private final Keyspace keyspace;
+    /** Three quarters of it are reserved at most, which stays below the limits of the routing client and of a shard. */
+    private static final long MAX_TRANSFER_BYTES = 40 << 20;
+
+    private final RouterContext router;
     private final @Nullable String password;
-    private final ReplyQueue.Usage usage = new ReplyQueue.Usage();
     private final Set<RespConnection> connections = new LinkedHashSet<>();
     private long nextConnectionId = 1;
     private @Nullable Runnable onDrained;
 
-    RespServer(EventExecutor executor, Keyspace keyspace, @Nullable String password) {
-        this.monitor = new LoopMonitor(executor);
-        this.keyspace = keyspace;
+    RespServer(EventExecutor executor, MemoryBudget budget, Keyspace keyspace, @Nullable String password) {
+        this.router = new RouterContext(
+                keyspace,
+                new LoopMonitor(executor),
+                new TurnQueue(executor),
+                budget,
+                new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}));
         this.password = password;
     }
 
     /** {@code password} is null if clients need no AUTH. */
-    public RespServer(EventExecutor executor, ClusterClient client, @Nullable String password) {
-        this(executor, Keyspace.create(client), password);
+    public RespServer(EventExecutor executor, MemoryBudget budget, ClusterClient client, @Nullable String password) {
+        this(executor, budget, Keyspace.create(client), password);
     }
 
     /** Serves {@code channel}, which must run on the client's event loop. */
     public void acceptConnection(Channel channel) {
         if (connections.size() >= MAX_CONNECTION_COUNT) {
             ByteBuf output = channel.alloc().buffer();
-            Reply.createError("ERR max number of clients reached: " + MAX_CONNECTION_COUNT)
-                    .writeTo(output, Protocol.RESP2);
+            new Reply.Line('-', "ERR max number of clients reached: " + MAX_CONNECTION_COUNT).writeTo(output);
             var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);
             return;
         }
-        RespConnection connection =
-                new RespConnection(channel, keyspace, new Handshake(password, nextConnectionId++), usage, monitor);
+        RespConnection connection = new RespConnection(channel, router, new Handshake(password, nextConnectionId++));
         connections.add(connection);
         channel.pipeline().addLast(connection);
         var unused = channel.closeFuture().addListener(closed -> {

@@ -1,22 +1,16 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.routing.QueryResult;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * SCAN. The cursor is a bucket, the top 53 bits of a position, so it is valid on every router and exact as a JavaScript
- * number. A reply holds whole buckets, and so all the keys of one {@code {tag}}.
- */
+/** SCAN. Its cursor holds no state of the router; see {@link ScannedKeys}. */
 final class ScanExecution implements Execution {
-    private static final int BUCKET_SHIFT = 11;
-    private static final long BUCKET_COUNT = 1L << (Long.SIZE - BUCKET_SHIFT);
     /** Redis's default is 10, but here each call costs a quorum read. */
     private static final int DEFAULT_KEY_COUNT = 250;
 
@@ -24,21 +18,27 @@ final class ScanExecution implements Execution {
     /** A page ends where its shard's ownership does, so a sparse keyspace on a fragmented map needs many. */
     private static final int MAX_PAGE_COUNT = 64;
 
+    /** Limits the keys of a page, so that matching a costly pattern takes milliseconds. */
+    private static final int MAX_PAGE_MATCH_COST = 8_192;
+
     private final Keyspace keyspace;
-    private final long firstBucket;
     private final int keyCount;
     private final GlobPattern pattern;
-    private final List<ByteString> keys = new ArrayList<>();
+    private final ScannedKeys keys;
+    private RowCursor nextRow;
+    private @Nullable QueryResult fetchedPage;
+    private boolean fetching;
     private int scannedCount;
-    private long replyBytes;
     private int pageCount;
-    private boolean finished;
+    private long heldBytes;
 
-    private ScanExecution(Keyspace keyspace, long firstBucket, int keyCount, GlobPattern pattern) {
+    private ScanExecution(Keyspace keyspace, long cursor, int keyCount, GlobPattern pattern) {
         this.keyspace = keyspace;
-        this.firstBucket = firstBucket;
         this.keyCount = keyCount;
         this.pattern = pattern;
+        this.keys = new ScannedKeys(cursor);
+        this.nextRow =
+                RowCursor.newBuilder().setPosition(keys.getFirstPosition()).build();
     }
 
     static Execution parseScan(Keyspace keyspace, Request.Command command) {
@@ -46,7 +46,7 @@ final class ScanExecution implements Execution {
             return Execution.createImmediate(command.createArityError());
         }
         long cursor = parseNumber(command.getText(1));
-        if (cursor < 0 || cursor >= BUCKET_COUNT) {
+        if (cursor < 0 || cursor >= ScannedKeys.CURSOR_COUNT) {
             return Execution.createError("ERR invalid cursor '" + command.getText(1) + "'");
         }
         long keyCount = DEFAULT_KEY_COUNT;
@@ -73,60 +73,67 @@ final class ScanExecution implements Execution {
     /** A scan reads every key, so it waits for the connection's earlier operations, and later ones wait for it. */
     @Override
     public boolean startOperations(OperationWindow window, Consumer<Reply> onReply) {
-        if (pageCount == 0 && window.isEmpty()) {
-            RowCursor from = RowCursor.newBuilder()
-                    .setPosition(firstBucket << BUCKET_SHIFT)
-                    .build();
-            fetchPage(from, keyCount, reply -> {
-                finished = true;
-                onReply.accept(reply);
+        if (fetching || !window.isEmpty()) {
+            return false;
+        }
+        ConnectionMemory memory = window.getMemory();
+        Reply reply = window.isClosed() ? Reply.NULL : fetchedPage == null ? null : addPage(fetchedPage);
+        fetchedPage = null;
+        if (reply != null) {
+            onReply.accept(reply);
+        }
+        long keptBytes = reply == null ? keys.getMemoryBytes() : 0;
+        memory.bytes.addBytes(keptBytes - heldBytes);
+        heldBytes = keptBytes;
+        if (reply == null) {
+            fetchPage(window);
+        }
+        return reply != null;
+    }
+
+    private void fetchPage(OperationWindow window) {
+        // A page that only finishes a bucket grows with the bucket, so a large tag needs few round trips.
+        int pageKeyCount = Math.min(
+                Math.min(MAX_KEY_COUNT, MAX_PAGE_MATCH_COST / pattern.getCostPerByte()),
+                hasEnoughKeys() ? scannedCount + 1 : keyCount - scannedCount);
+        int pageBytes = pageKeyCount * Limits.MAX_KEY_BYTES;
+        if (window.getMemory().reserveBytes(pageBytes)) {
+            heldBytes += pageBytes;
+            pageCount++;
+            fetching = true;
+            keyspace.scanKeys(nextRow, pageKeyCount, result -> {
+                fetching = false;
+                fetchedPage = result;
+                window.requestTurn();
             });
         }
-        return finished;
     }
 
-    private void fetchPage(RowCursor from, int maxKeyCount, Consumer<Reply> onReply) {
-        pageCount++;
-        keyspace.scanKeys(from, maxKeyCount, result -> onPage(result, onReply));
+    private boolean hasEnoughKeys() {
+        return scannedCount >= keyCount || pageCount >= MAX_PAGE_COUNT;
     }
 
-    private void onPage(QueryResult result, Consumer<Reply> onReply) {
+    /** Returns the reply, or null if another page is needed. */
+    private @Nullable Reply addPage(QueryResult result) {
         if (!result.isOk()) {
-            onReply.accept(Reply.createError("UNAVAILABLE " + result.reason()));
-            return;
+            return Reply.createError("UNAVAILABLE " + result.reason());
         }
         ShardQueryReply page = result.reply();
         scannedCount += page.getRowsCount();
         for (Row row : page.getRowsList()) {
             if (pattern.matches(row.getKey())) {
-                keys.add(row.getKey());
-                replyBytes += Reply.FRAMING_BYTES + row.getKey().size();
+                keys.addKey(row.getKey());
             }
         }
-        long nextBucket = page.hasNext() ? page.getNext().getPosition() >>> BUCKET_SHIFT : BUCKET_COUNT;
-        boolean hasEnough = scannedCount >= keyCount || pageCount >= MAX_PAGE_COUNT;
-        if (!page.hasNext() || (hasEnough && nextBucket > firstBucket)) {
-            onReply.accept(createReply(nextBucket));
-        } else if (replyBytes > MultiKeyExecution.MAX_REPLY_BYTES) {
-            onReply.accept(Reply.createError("ERR the keys of one {tag} exceed the reply limit of "
-                    + MultiKeyExecution.MAX_REPLY_BYTES + " bytes; narrow MATCH, or scan with the Java client"));
-        } else {
-            // A page that only finishes a bucket grows with the bucket, so a large tag needs few round trips.
-            fetchPage(
-                    page.getNext(),
-                    hasEnough ? Math.min(MAX_KEY_COUNT, scannedCount + 1) : keyCount - scannedCount,
-                    onReply);
+        nextRow = page.getNext();
+        long nextBucket = page.hasNext() ? ScannedKeys.getBucket(nextRow.getPosition()) : ScannedKeys.BUCKET_COUNT;
+        if (keys.isOverLimit()) {
+            return Reply.createError("ERR the keys of one {tag} exceed " + ScannedKeys.SLICE_COUNT + " replies of "
+                    + MultiKeyExecution.MAX_REPLY_BYTES + " bytes; narrow MATCH, or scan with the Java client");
         }
-    }
-
-    /** Leaves out the keys of the unfinished bucket {@code nextBucket}, which the next call returns. */
-    private Reply createReply(long nextBucket) {
-        List<Reply> elements = keys.stream()
-                .filter(key -> Positions.hashKey(key) >>> BUCKET_SHIFT < nextBucket)
-                .<Reply>map(Reply.Bulk::new)
-                .toList();
-        return Reply.createArray(
-                List.of(Reply.createBulk(Long.toString(nextBucket % BUCKET_COUNT)), Reply.createArray(elements)));
+        return !page.hasNext() || (hasEnoughKeys() && nextBucket > keys.getFirstBucket())
+                ? keys.createReply(nextBucket)
+                : null;
     }
 
     /** Returns -1 if {@code text} is not a decimal long. */

@@ -38,9 +38,13 @@ final class FakeKeyspace implements Keyspace {
     }
 
     @Override
-    public Cancellable execute(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
+    public Cancellable execute(
+            OperationKind kind, ByteString key, ByteString value, int maxValueBytes, Consumer<DataResult> callback) {
         long sequence = ++lastSequence;
-        pending.add(() -> callback.accept(applyOperation(kind, key, value, sequence)));
+        pending.add(() -> {
+            DataResult result = applyOperation(kind, key, value, sequence);
+            callback.accept(result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
+        });
         return () -> cancelledCount++;
     }
 
@@ -57,6 +61,11 @@ final class FakeKeyspace implements Keyspace {
             }
             callback.accept(new QueryResult(page.build(), 1, ""));
         });
+    }
+
+    void addRow(String key) {
+        applyOperation(
+                OperationKind.OPERATION_KIND_SET, ByteString.copyFromUtf8(key), ByteString.EMPTY, ++lastSequence);
     }
 
     int getPendingCount() {

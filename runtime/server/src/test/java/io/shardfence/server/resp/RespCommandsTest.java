@@ -140,6 +140,22 @@ class RespCommandsTest {
     }
 
     @Test
+    void scanSplitsATagWhoseKeysExceedOneReply() {
+        List<String> expected = new ArrayList<>(List.of("plain1", "plain2", "plain3"));
+        for (int index = 0; index < MultiKeyExecution.MAX_REPLY_BYTES / 1_000 + 5_000; index++) {
+            expected.add("{tag}" + "k".repeat(990) + index);
+        }
+        expected.forEach(connection.keyspace::addRow);
+
+        assertThat(scanAllKeys("*", 1_000).stream()
+                        .sorted()
+                        .toList()
+                        .equals(expected.stream().sorted().toList()))
+                .isTrue();
+        assertThat(connection.budget.getUsedBytes()).isZero();
+    }
+
+    @Test
     void scanSeesEarlierPipelinedWritesAndNoLaterOnes() {
         assertThat(connection.exchangeBytes("SET a 1\nSCAN 0\nSET b 1\n"))
                 .isEqualTo("+OK\r\n*2\r\n$1\r\n0\r\n*1\r\n$1\r\na\r\n+OK\r\n");

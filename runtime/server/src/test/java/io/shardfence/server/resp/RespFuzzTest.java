@@ -63,6 +63,7 @@ class RespFuzzTest {
                     .isEqualTo(!replies.contains("-ERR Protocol error"));
             assertThat(sendInFragments(input, random)).as("seed %d", seed).isEqualTo(replies);
             connection.channel.finishAndReleaseAll();
+            assertThat(connection.budget.getUsedBytes()).as("seed %d", seed).isZero();
         }
     }
 
@@ -94,6 +95,7 @@ class RespFuzzTest {
         }
         String replies = connection.readReplies();
         connection.channel.finishAndReleaseAll();
+        assertThat(connection.budget.getUsedBytes()).isZero();
         return replies;
     }
 

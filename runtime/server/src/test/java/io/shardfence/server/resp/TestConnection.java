@@ -6,17 +6,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.shardfence.transport.MemoryBudget;
 
 /** One connection to a RespServer, without a socket. A string holds one byte in each character. */
 final class TestConnection {
     final FakeKeyspace keyspace;
     final RespServer server;
+    final MemoryBudget budget;
     final EmbeddedChannel channel = new EmbeddedChannel();
 
     TestConnection(long seed, String password) {
         keyspace = new FakeKeyspace(seed);
         channel.freezeTime();
-        server = new RespServer(channel.eventLoop(), keyspace, password);
+        budget = new MemoryBudget(channel.eventLoop(), 512 << 20, warning -> {});
+        server = new RespServer(channel.eventLoop(), budget, keyspace, password);
         server.acceptConnection(channel);
     }
 

@@ -1,0 +1,16 @@
+package io.shardfence.server.resp;
+
+import io.shardfence.transport.MemoryBudget;
+import io.shardfence.transport.TurnQueue;
+
+/**
+ * What the connections of one router share.
+ *
+ * @param transferBudget limits the large values in flight, so that each arrives well within its timeout
+ */
+record RouterContext(
+        Keyspace keyspace,
+        LoopMonitor monitor,
+        TurnQueue turns,
+        MemoryBudget memoryBudget,
+        MemoryBudget transferBudget) {}

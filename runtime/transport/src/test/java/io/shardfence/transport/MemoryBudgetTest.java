@@ -1,0 +1,122 @@
+package io.shardfence.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.shardfence.transport.MemoryBudget.Account;
+import io.shardfence.transport.MemoryBudget.ClientWait;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+    private static final int MIB = 1 << 20;
+    private static final int RESERVABLE_BYTES = 30 * MIB;
+
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final MemoryBudget budget = new MemoryBudget(channel.eventLoop(), 40 * MIB, warning -> {});
+    private final List<String> wokenNames = new ArrayList<>();
+    private final List<String> evictedNames = new ArrayList<>();
+
+    MemoryBudgetTest() {
+        channel.freezeTime();
+    }
+
+    @Test
+    void workingAheadTakesOnlyAShareOfTheFreeBytes() {
+        Account account = openAccount("greedy");
+
+        assertThat(account.tryReserveBytes(RESERVABLE_BYTES / 5 + 1)).isFalse();
+        assertThat(account.tryReserveBytes(RESERVABLE_BYTES / 5)).isTrue();
+    }
+
+    @Test
+    void waitersAreServedInOrderWhileSmallRequestsPass() {
+        Account holder = exhaustBudget();
+        Account first = openAccount("first");
+        Account second = openAccount("second");
+        assertThat(first.reserveBytes(2 * MIB)).isFalse();
+        assertThat(second.reserveBytes(MIB)).isFalse();
+        assertThat(openAccount("small").reserveBytes(MemoryBudget.GUARANTEED_BYTES))
+                .isTrue();
+
+        holder.addBytes(-10 * MIB);
+
+        assertThat(wokenNames).containsExactly("first");
+        assertThat(second.reserveBytes(MIB)).isFalse();
+        assertThat(first.reserveBytes(2 * MIB)).isTrue();
+        assertThat(wokenNames).containsExactly("first", "second");
+    }
+
+    @Test
+    void oneAccountAtATimeExceedsTheLimitSoThatPartialRequestsFinish() {
+        Account first = openAccount("first");
+        Account second = openAccount("second");
+        first.reserveBytes(RESERVABLE_BYTES / 2);
+        second.reserveBytes(RESERVABLE_BYTES / 2);
+
+        assertThat(first.reserveBytes(MIB)).isTrue();
+        assertThat(second.reserveBytes(MIB)).isFalse();
+        assertThat(first.reserveBytes(MIB)).isTrue();
+
+        first.addBytes(-RESERVABLE_BYTES / 2 - 2 * MIB);
+        assertThat(second.reserveBytes(RESERVABLE_BYTES)).isTrue();
+    }
+
+    @Test
+    void waiterThatNeedsNothingAnyMoreMakesWayForTheNext() {
+        Account holder = exhaustBudget();
+        Account first = openAccount("first");
+        first.reserveBytes(MIB);
+        first.finishTurn();
+        openAccount("second").reserveBytes(MIB);
+        holder.addBytes(-10 * MIB);
+
+        first.finishTurn();
+
+        assertThat(wokenNames).containsExactly("first", "second");
+    }
+
+    @Test
+    void stalledClientsAreClosedOnlyWhileAnotherWaits() {
+        Account silent = openAccount("silent");
+        Account reading = openAccount("reading");
+        Account unread = openAccount("unread");
+        List.of(silent, reading, unread).forEach(account -> account.reserveBytes(MIB));
+        silent.setClientWait(ClientWait.INPUT);
+        reading.setClientWait(ClientWait.OUTPUT);
+        unread.setClientWait(ClientWait.OUTPUT);
+        exhaustBudget();
+        runTicks(2 * MemoryBudget.MAX_STALL_TICK_COUNT);
+        assertThat(evictedNames).isEmpty();
+
+        openAccount("waiter").reserveBytes(10 * MIB);
+        runTicks(MemoryBudget.MAX_SILENT_TICK_COUNT + 1);
+        assertThat(evictedNames).containsExactly("silent");
+
+        for (int tick = 0; tick < MemoryBudget.MAX_STALL_TICK_COUNT; tick++) {
+            reading.recordProgress(ClientWait.OUTPUT);
+            unread.recordProgress(ClientWait.INPUT);
+            runTicks(1);
+        }
+        assertThat(evictedNames).contains("unread").doesNotContain("reading");
+    }
+
+    private Account exhaustBudget() {
+        Account holder = openAccount("holder");
+        assertThat(holder.reserveBytes(RESERVABLE_BYTES + 1)).isTrue();
+        return holder;
+    }
+
+    private Account openAccount(String name) {
+        return budget.openAccount(() -> wokenNames.add(name), () -> evictedNames.add(name));
+    }
+
+    private void runTicks(int tickCount) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            channel.advanceTimeBy(MemoryBudget.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+        }
+    }
+}
