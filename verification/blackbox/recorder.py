@@ -13,6 +13,7 @@ from blackbox.workloads.interruptions import interrupt_backup, interrupt_restore
 from blackbox.workloads.keys import KeySpace
 from blackbox.workloads.operators import Operator
 from blackbox.workloads.pipelines import OrderedClient, PipelineWorkload, StreamWriter
+from blackbox.workloads.resends import create_resending_clients
 
 STEP_DOWN_INTERVAL_S = 3.0
 PAGE_LIMIT = 10_000
@@ -61,6 +62,7 @@ class Recorder:
     def create_data_rounds(self) -> list[Callable[[], None]]:
         clients = [DataClient(self.session, self.keys, f"client-{index}") for index in range(self.client_count)]
         clients += [StreamWriter(self.session, self.keys, f"stream-{index}") for index in range(2)]
+        clients += create_resending_clients(self.session, self.keys)
         if self.bulk_rate_mib_s:
             clients += create_bulk_writers(self.session, self.keys, self.bulk_rate_mib_s)
         return [PipelineWorkload(self.session, self.keys).run_round, *(client.run_round for client in clients)]

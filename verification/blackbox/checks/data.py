@@ -1,12 +1,13 @@
-"""Checks of scans and of error replies."""
+"""Checks of scans, of resent writes and of error replies."""
 
 from collections import Counter
 from collections.abc import Iterator
 from fnmatch import fnmatchcase
 
-from blackbox.record import Record
+from blackbox.record import Operation, Record
 
 TRANSIENT_ERRORS = ("UNKNOWN", "UNAVAILABLE", "OVERLOADED", "CONNECTION")
+RESEND_KEY_KIND = "resend"
 
 
 def check_scans(record: Record) -> Iterator[str]:
@@ -23,6 +24,24 @@ def check_scans(record: Record) -> Iterator[str]:
         for problem, keys in problems.items():
             if keys:
                 yield f"the scan from {scan.begin_s:.3f} to {scan.end_s:.3f} {problem} {sorted(keys)[:5]}"
+
+
+def get_resend_operations(record: Record) -> list[Operation]:
+    return [each for each in record.ordered_operations if f":{RESEND_KEY_KIND}:" in each.key]
+
+
+def check_resends(record: Record) -> Iterator[str]:
+    """Each such key has one writer, so a write without a reply may be read only until its next acknowledged one."""
+    allowed_values: dict[str, set[str | None]] = {}
+    for operation in sorted(get_resend_operations(record), key=lambda each: each.begin_s):
+        allowed = allowed_values.setdefault(operation.key, {None})
+        if operation.kind == "get":
+            if operation.status == "ok" and operation.result not in allowed:
+                yield f"an acknowledged write was undone: expected one of {allowed}, but got {operation}"
+        elif operation.status == "ok":
+            allowed_values[operation.key] = {operation.value}
+        elif operation.status == "unknown":
+            allowed.add(operation.value)
 
 
 def check_errors(record: Record) -> Iterator[str]:

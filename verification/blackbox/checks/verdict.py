@@ -17,6 +17,7 @@ CHECKS: dict[str, Callable[[Record], Iterator[str]]] = {
     "snapshots": ownership.check_backups,
     "linearizability": linearizability.check_linearizability,
     "order": order.check_order,
+    "resend": data.check_resends,
     "scan": data.check_scans,
     "errors": data.check_errors,
 }
@@ -29,12 +30,15 @@ def count_coverage(record: Record) -> dict[str, int]:
         return sum(each.status == "ok" for each in commands.get_first_replies(record, kind).values())
 
     terms = [query.reply["term"] for query in record.get_queries("status")]
+    ordered_count = sum(each.status == "ok" for each in record.ordered_operations)
+    resend_count = sum(each.status == "ok" for each in data.get_resend_operations(record))
     return {
         "reads": sum(each.status == "ok" and each.kind in linearizability.READ_KINDS for each in record.operations),
         "writes": sum(
             each.status == "ok" and each.kind not in linearizability.READ_KINDS for each in record.operations
         ),
-        "pipelined operations": sum(each.status == "ok" for each in record.ordered_operations),
+        "pipelined operations": ordered_count - resend_count,
+        "operations of resending clients": resend_count,
         "stops": count_ok("stop"),
         "aborts": count_ok("abort"),
         "committed jobs": len(

@@ -5,7 +5,7 @@ from typing import Any
 
 from blackbox.clients.cluster_file import ClusterFile, Node
 
-REPLY_TIMEOUT_S = 15.0  # The router retries for 10 s.
+REPLY_TIMEOUT_S = 15.0  # Outlasts the pause of a router in any scenario.
 
 
 @dataclass(frozen=True)
@@ -21,9 +21,11 @@ def encode_command(*arguments: str) -> bytes:
 class RespConnection:
     """Every method raises OSError if the connection fails, after which the caller must close it."""
 
-    def __init__(self, cluster: ClusterFile, node: Node, authenticate: bool = True) -> None:
+    def __init__(
+        self, cluster: ClusterFile, node: Node, authenticate: bool = True, timeout_s: float = REPLY_TIMEOUT_S
+    ) -> None:
         self.node = node
-        self.socket = cluster.open_socket(node.host, node.resp_port, REPLY_TIMEOUT_S)
+        self.socket = cluster.open_socket(node.host, node.resp_port, timeout_s)
         self.reader = self.socket.makefile("rb")
         if authenticate and cluster.password and (reply := self.execute_command("AUTH", cluster.password)) != "OK":
             raise ConnectionError(f"{node.name} answered AUTH with {reply}")

@@ -29,6 +29,14 @@ def run_crashes(injector: Injector, _: ExitStack) -> None:
         injector.restart_gracefully(node)
 
 
+def run_shard_quorum(injector: Injector, _: ExitStack) -> None:
+    for downtime_s in (1, 3, 6):
+        servers = injector.random.sample(injector.cluster.file.get_nodes("server"), 2)
+        injector.restart_nodes(f"kill -9 of two servers for {downtime_s} s", servers, downtime_s)
+        injector.pause_node("server")
+    injector.pause_server_quorum()
+
+
 def run_disks(injector: Injector, _: ExitStack) -> None:
     for _round in range(2):
         for role in ROLES:
@@ -81,4 +89,5 @@ SCENARIOS: dict[str, Callable[[Injector, ExitStack], None]] = {
     "membership": run_membership,
     "no-quorum": lambda injector, _: quorum_loss.lose_quorum(injector),
     "overload": lambda injector, _: overload.overload_cluster(injector),
+    "shard-quorum": run_shard_quorum,
 }

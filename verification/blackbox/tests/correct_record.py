@@ -11,6 +11,7 @@ CHUNKS = [
 ]
 KEY = "run:once:{t}:1"
 HOT_KEY = "run:hot:{t}:2"
+RESEND_KEY = "run:resend:{t}:3"
 
 
 def create_attempt(
@@ -74,6 +75,10 @@ def create_correct_record() -> Record:
         Operation("set", HOT_KEY, "v2", 70, 71, result=True, client="writer"),
         Operation("set", HOT_KEY, "v3", 70, 71, result=True, client="writer"),
         Operation("get", HOT_KEY, None, 72, 73, result="v3", client="reader"),
+        Operation("delete", RESEND_KEY, None, 70, 71, "unknown", client="resend"),
+        Operation("delete", RESEND_KEY, None, 72, 73, result=False, client="resend"),
+        Operation("set", RESEND_KEY, "v6", 74, 75, result=True, client="resend"),
+        Operation("get", RESEND_KEY, None, 76, 77, result="v6", client="resend"),
     ]
     record.add_expectation("restore", "rows that differ from the backup", [], [])
     return deepcopy(record)

@@ -95,6 +95,7 @@ DEFECTS: list[tuple[str, str, Callable[[Record], object]]] = [
         lambda record: setattr(record.ordered_operations[0], "error", "ERR"),
     ),
     ("coverage", "no pipelines", lambda record: record.ordered_operations.clear()),
+    ("resend", "late DEL", lambda record: setattr(record.ordered_operations[-1], "result", None)),
     ("scan", "omitted key", lambda record: record.scans[0].keys.clear()),
     ("scan", "repeated key", lambda record: record.scans[0].keys.append(KEY)),
     ("scan", "invented key", lambda record: record.scans[0].keys.append("run:once:2")),
