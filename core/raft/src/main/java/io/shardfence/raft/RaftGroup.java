@@ -209,6 +209,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getAppliedIndex() {
+        return applier.getAppliedIndex();
+    }
+
+    @Override
     public long getDurableAppliedIndex() {
         return compactor.getFlushedIndex();
     }

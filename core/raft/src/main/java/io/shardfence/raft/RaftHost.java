@@ -66,6 +66,11 @@ public final class RaftHost {
         runTick();
     }
 
+    /** Returns the bytes that precede every key of {@code group} in the state store, on each of its replicas. */
+    public static byte[] getGroupPrefix(int group) {
+        return StorageFormat.getGroupPrefix(group, 0);
+    }
+
     public boolean hasGroup(int group) {
         return host.groups.containsKey(group);
     }

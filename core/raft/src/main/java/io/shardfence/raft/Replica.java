@@ -69,6 +69,8 @@ public interface Replica {
      */
     void requestRebuild();
 
+    long getAppliedIndex();
+
     /** Returns the index up to which the applied entries survive a crash without a replay. */
     long getDurableAppliedIndex();
 

@@ -2,113 +2,145 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import io.shardfence.transfer.Direction;
+import io.shardfence.transfer.Pacer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
 
-/** Shares one server's window and throttle among its outgoing copies, in turn. */
+/**
+ * Decides which of a server's outgoing copies sends next. The oldest goes first, so that a few finish at a time. The
+ * pacer sets the rate; the limits here bound memory, temporary files and the wait of a frozen chunk's last batch.
+ */
 final class CopyScheduler {
     private static final long MAX_MS_PER_TURN = 1;
+    private static final int MAX_BYTES_PER_GRANT = 64 << 10;
 
     /** Without a coordinator no copy can end, so sending would only add load. Safety does not depend on this. */
     private static final long COORDINATOR_SILENCE_MS = 5_000;
 
-    private static final int MAX_BYTES_PER_TURN = 256 << 10;
-    /** A copy keeps its turn for this many bytes, so that small moves commit one by one and a stop discards few bytes. */
-    private static final int UNINTERRUPTED_BYTES = 2 << 20;
+    /** Table files that are being exported or fetched. One slow recipient cannot take them all. */
+    private static final int MAX_TABLE_COUNT = 5;
+
+    private static final int MAX_TABLES_PER_RECIPIENT = 3;
+    private static final int MIN_WINDOW_BYTES = 16 << 10;
+    private static final int MAX_WINDOW_BYTES = 1 << 20;
+    /** A batch that takes longer shows a link too slow for the window, on which requests would soon time out. */
+    private static final long MAX_BATCH_DURATION_MS = 400;
 
     private final Scheduler scheduler;
-    private final int maxBatchBytes;
-    private final CopyWindow window = new CopyWindow();
-    private final Throttle throttle = new Throttle();
-    private final ObjectLinkedOpenHashSet<CopySender> queue = new ObjectLinkedOpenHashSet<>();
-    private final ObjectLinkedOpenHashSet<CopySender> unadmitted = new ObjectLinkedOpenHashSet<>();
-    private final CopyAdmission admission;
+    private final Pacer pacer;
+    private final TreeSet<CopySender> tableQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
+    private final TreeSet<CopySender> rowQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
+    /** The recipient of each table file in progress. */
+    private final List<Integer> tableRecipients = new ArrayList<>();
+
     private final DeferredTask sendTask;
-    private long bytesPerSecond;
+    private long windowBytes = 4 * MIN_WINDOW_BYTES;
     private long inFlightBytes;
+    private boolean awaitsGrant;
     private long sentByteCount;
     private long lastCoordinatorContactMs;
 
-    CopyScheduler(Scheduler scheduler, int maxBatchBytes) {
+    CopyScheduler(Scheduler scheduler, Pacer pacer) {
         this.scheduler = scheduler;
-        this.maxBatchBytes = maxBatchBytes;
-        this.admission = new CopyAdmission(scheduler.getNowMs());
+        this.pacer = pacer;
         this.sendTask = new DeferredTask(scheduler, this::sendBatches);
         this.lastCoordinatorContactMs = scheduler.getNowMs();
-    }
-
-    CopyWindow getWindow() {
-        return window;
     }
 
     long getSentByteCount() {
         return sentByteCount;
     }
 
+    /** Returns the size of a batch of rows that leaves room for another in the window. */
     int getMaxBatchBytes() {
-        return maxBatchBytes;
-    }
-
-    void setBytesPerSecond(long bytesPerSecond) {
-        this.bytesPerSecond = bytesPerSecond;
-    }
-
-    void onUserOperations(int operationCount) {
-        window.onUserTraffic(scheduler.getNowMs());
-        admission.recordOperations(operationCount);
+        return (int) (windowBytes / 2);
     }
 
     void onCoordinatorContact() {
         lastCoordinatorContactMs = scheduler.getNowMs();
     }
 
-    void enqueue(CopySender sender) {
-        (sender.isAdmitted() ? queue : unadmitted).add(sender);
-        sendTask.request();
+    boolean hasCoordinatorContact() {
+        return scheduler.getNowMs() - lastCoordinatorContactMs < COORDINATOR_SILENCE_MS;
+    }
+
+    void enqueue(CopySender sender, boolean needsTable) {
+        if ((needsTable ? tableQueue : rowQueue).add(sender)) {
+            sendTask.request();
+        }
     }
 
     void dequeue(CopySender sender) {
-        unadmitted.remove(sender);
-        queue.remove(sender);
+        tableQueue.remove(sender);
+        rowQueue.remove(sender);
     }
 
-    CopyWindow.Transfer acquireCredit(int node, int byteCount) {
-        CopyWindow.Transfer transfer = new CopyWindow.Transfer(node, byteCount, inFlightBytes, scheduler.getNowMs());
+    /** Returns the task that releases the reservation. */
+    Runnable reserveTable(int recipient) {
+        tableRecipients.add(recipient);
+        return () -> {
+            tableRecipients.remove(Integer.valueOf(recipient));
+            sendTask.request();
+        };
+    }
+
+    /** Returns the task that releases the reservation. */
+    Runnable reserveWindow(long byteCount) {
         inFlightBytes += byteCount;
-        sentByteCount += byteCount;
-        throttle.consumeBytes(byteCount);
-        if (inFlightBytes >= window.getLimitBytes()) {
-            window.onFull(scheduler.getNowMs());
-        }
-        return transfer;
+        return () -> {
+            inFlightBytes -= byteCount;
+            sendTask.request();
+        };
     }
 
-    void releaseCredit(long byteCount) {
-        inFlightBytes -= byteCount;
-        sendTask.request();
+    /** The pacer is charged for {@code messageBytes}. It learns of a table file's bytes when they are fetched. */
+    void onRequestSent(int messageBytes, long rowByteCount) {
+        sentByteCount += rowByteCount;
+        pacer.charge(Direction.OUTBOUND, messageBytes);
+    }
+
+    /** Adapts the window to a batch of rows that was answered, or timed out, after {@code durationMs}. */
+    void onBatchEnded(int messageBytes, long durationMs) {
+        long change = durationMs > MAX_BATCH_DURATION_MS ? -messageBytes / 2 : messageBytes;
+        windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, windowBytes + change));
     }
 
     void sendBatches() {
-        long nowMs = scheduler.getNowMs();
-        for (int count = admission.admitCopies(unadmitted.size(), nowMs); count > 0; count--) {
-            CopySender sender = unadmitted.removeFirst();
-            sender.markAdmitted();
-            queue.add(sender);
+        if (!hasCoordinatorContact()) {
+            return;
         }
-        long turnLimitBytes = inFlightBytes + MAX_BYTES_PER_TURN;
-        while (!queue.isEmpty()
-                && inFlightBytes < window.getLimitBytes()
-                && nowMs - lastCoordinatorContactMs < COORDINATOR_SILENCE_MS
-                && throttle.isOpen(bytesPerSecond, nowMs)) {
-            // Sparse ranges cost seeks and yield few bytes.
-            if (inFlightBytes >= turnLimitBytes || scheduler.getNowMs() - nowMs >= MAX_MS_PER_TURN) {
-                scheduler.schedule(0, sendTask::request);
-                return;
-            }
-            CopySender sender = queue.removeFirst();
-            sender.sendBatch(Math.min(maxBatchBytes, window.getBatchBytes()));
-            if (sender.getSentByteCount() < UNINTERRUPTED_BYTES && queue.contains(sender)) {
-                queue.addAndMoveToFirst(sender);
+        CopySender candidate = tableQueue.isEmpty() ? null : tableQueue.first();
+        for (;
+                candidate != null && tableRecipients.size() < MAX_TABLE_COUNT;
+                candidate = tableQueue.higher(candidate)) {
+            if (Collections.frequency(tableRecipients, candidate.getRecipient()) < MAX_TABLES_PER_RECIPIENT) {
+                tableQueue.remove(candidate);
+                candidate.takeTurn();
             }
         }
+        if (!awaitsGrant && canSendRows()) {
+            awaitsGrant = true;
+            pacer.acquire(Direction.OUTBOUND, 0, this::sendRows);
+        }
+    }
+
+    private boolean canSendRows() {
+        return !rowQueue.isEmpty() && inFlightBytes < windowBytes;
+    }
+
+    private void sendRows() {
+        awaitsGrant = false;
+        long startMs = scheduler.getNowMs();
+        long limitBytes = inFlightBytes + MAX_BYTES_PER_GRANT;
+        while (canSendRows() && inFlightBytes < limitBytes && scheduler.getNowMs() - startMs < MAX_MS_PER_TURN) {
+            Objects.requireNonNull(rowQueue.pollFirst()).takeTurn();
+        }
+        // A timer, unlike a deferred task, is certain to let new input in first.
+        scheduler.schedule(0, sendTask::request);
     }
 }

@@ -1,246 +1,387 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.env.Lane;
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
-import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyReply;
+import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
-import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.CopyWaitReason;
+import io.shardfence.shard.CopyRequests.Sent;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
+import io.shardfence.shard.state.RecentChanges;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
-import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one copy from the donor's leader. It remembers nothing that the recipient's cursor cannot restore. */
 final class CopySender {
-    private static final int MAX_IN_FLIGHT_COUNT = 16;
-    private static final long MIN_TIMEOUT_MS = 500;
-    private static final long MAX_TIMEOUT_MS = 4_000;
+    /** One table file serves all replicas only once their key prefixes have no generation. */
+    private static final boolean REPLICAS_HAVE_EQUAL_KEYS = false;
+
     private static final long REFUSAL_BACKOFF_MS = 10;
+    private static final long DISK_FULL_BACKOFF_MS = 1_000;
     /** A copy that has caught up collects changes for this long, instead of doubling the entries of every write. */
     private static final long TAIL_INTERVAL_MS = 50;
+    /** The backlog with which a copy may be frozen, in pages. */
+    private static final int MAX_BACKLOG_PAGES = 2;
+
+    private static final int MIN_THROTTLED_BATCH_BYTES = 4 << 10;
+    private static final int MIN_RATE_LIMITED_TABLE_BYTES = 32 << 10;
+    private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
     private final ServerContext server;
     private final Copy copy;
     private final CopySource source;
-    private final Runnable onCaughtUp;
+    private final Runnable onReportChange;
+    private final CopyRequests requests;
     private final Throttle throttle = new Throttle();
-    private final ArrayDeque<SentRequest> inFlight = new ArrayDeque<>();
+    private final WriteCredit writeCredit;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
     private CopyCursor cursor = CopyCursor.getDefaultInstance();
 
-    private boolean admitted;
+    private CopyCursor acceptedCursor = cursor;
+    /** Releases the reservation of the batch that is being built. */
+    private @Nullable Runnable buildRelease;
+
+    private @Nullable RecentChanges recentChanges;
     private boolean probeNeeded;
-    private long sentByteCount;
+    /** Why the recipient has not taken the latest request. */
+    private CopyWaitReason recipientWait = CopyWaitReason.COPY_WAIT_REASON_NONE;
+
+    private long acceptedByteCount;
+    private long scannedByteCount;
     private long caughtUpMoveId;
     private long prepareSentMoveId;
-    private long timeoutMs = 2 * MIN_TIMEOUT_MS;
     private long retryTimeMs = Long.MIN_VALUE;
     private long tailTimeMs = Long.MIN_VALUE;
 
-    CopySender(ServerContext server, ShardState state, Copy copy, Runnable onCaughtUp) {
+    CopySender(ServerContext server, ShardState state, Copy copy, Runnable onReportChange) {
         this.server = server;
         this.copy = copy;
-        this.source = new CopySource(state, copy);
-        this.onCaughtUp = onCaughtUp;
+        this.source =
+                new CopySource(state, copy, REPLICAS_HAVE_EQUAL_KEYS ? getMinTableCopyBytes(server) : Long.MAX_VALUE);
+        this.onReportChange = onReportChange;
+        requests = new CopyRequests(server);
+        writeCredit = new WriteCredit((long) MAX_BACKLOG_PAGES * server.rules().getMaxPageBytes());
+        // A table file costs too much to be built on a guess.
+        probeNeeded = source.needsTable(cursor);
     }
 
-    boolean isActive() {
-        return copy.getMoveId() != 0 && copy.getState() != CopyState.COPY_STATE_APPLIED;
+    /** Each replica fetches a file within its own server's rate limit, whereas rows in the log reach followers unasked. */
+    private static long getMinTableCopyBytes(ServerContext server) {
+        long minBytes = server.rules().getMinTableCopyBytes();
+        return server.pacer().hasRateLimit() ? Math.min(minBytes, MIN_RATE_LIMITED_TABLE_BYTES) : minBytes;
     }
 
-    boolean isAdmitted() {
-        return admitted;
+    long getCopyId() {
+        return copy.getId();
     }
 
-    void markAdmitted() {
-        admitted = true;
-    }
-
-    long getSentByteCount() {
-        return sentByteCount;
+    int getRecipient() {
+        return copy.getDirective().getRecipient();
     }
 
     boolean isCaughtUp() {
-        return isActive() && caughtUpMoveId == copy.getMoveId();
+        return sendsChanges() && caughtUpMoveId == copy.getMoveId();
     }
 
-    boolean isAwaitingCredit() {
-        return inFlight.isEmpty() && !probeNeeded && server.getNowMs() >= retryTimeMs && !source.isComplete(cursor);
+    /** Adds what only the donor's leader knows. */
+    void describeProgress(CopyReport.Builder line) {
+        CopyWaitReason reason = getWaitReason();
+        long unscannedBytes =
+                acceptedCursor.getScanComplete() ? 0 : Math.max(0, copy.getByteCount() - scannedByteCount);
+        boolean started = acceptedCursor.getScanComplete() || acceptedCursor.hasScanCursor();
+        line.setScanned(acceptedCursor.getScanComplete())
+                .setSentByteCount(acceptedByteCount)
+                .setRemainingByteCount(unscannedBytes + (started ? source.estimateChangeBytes(cursor) : 0))
+                .setWaitReason(reason)
+                .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
+                        && !probeNeeded
+                        && (requests.isEmpty() ? !source.isComplete(cursor) || !sendsChanges() : isScanningTables()));
+        if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
+            line.setState(CopyState.COPY_STATE_CAUGHT_UP);
+        }
+    }
+
+    /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
+    boolean admitWrite(ByteString key, int byteCount) {
+        if (recentChanges == null || !acceptedCursor.getScanComplete() || recentChanges.containsKey(key)) {
+            return true;
+        }
+        if (isDelayingWrites()) {
+            return false;
+        }
+        writeCredit.chargeWrite(byteCount);
+        if (writeCredit.isOverdrawn()) {
+            caughtUpMoveId = 0;
+        }
+        return true;
     }
 
     /** Does whatever is due. It is called after every event that concerns the copy, and on every tick. */
     void advanceCopy() {
-        long nowMs = server.getNowMs();
-        SentRequest oldest = inFlight.peek();
-        if (oldest != null && nowMs - oldest.transfer().sendTimeMs() >= timeoutMs) {
-            timeoutMs = Math.min(MAX_TIMEOUT_MS, 2 * timeoutMs);
-            abandonLeader(oldest.transfer().node(), 0);
+        Sent expired = requests.findExpired();
+        if (expired != null) {
+            abandonLeader(expired.node(), 0);
         }
-        if (!canSend(nowMs)) {
+        if (!sendsChanges()) {
+            caughtUpMoveId = 0;
+            writeCredit.resetBalance();
+        }
+        recentChanges = source.setCachingChanges(sendsChanges());
+        if (!canSend()) {
             return;
         }
-        if (probeNeeded || (!copy.isFrozen() && !isCaughtUp() && source.isComplete(cursor))) {
-            if (inFlight.isEmpty()) {
-                sendRequest(CopyRequest.newBuilder());
+        if (probeNeeded || (sendsChanges() && !copy.isFrozen() && !isCaughtUp() && source.isComplete(cursor))) {
+            if (requests.isEmpty()) {
+                sendRequest(CopyRequest.newBuilder(), false, () -> {});
             }
-        } else if (copy.isFrozen()) {
-            // Users wait on a frozen chunk, so its last batches bypass the window and the throttles.
-            while (prepareSentMoveId != copy.getMoveId() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
-                sendNext(server.copyScheduler().getMaxBatchBytes());
+        } else if (copy.isFrozen() && !source.needsTable(cursor)) {
+            // Users wait on a frozen chunk, so its last batches wait for neither the scheduler nor the throttle.
+            if (prepareSentMoveId != copy.getMoveId() && !isScanningTables()) {
+                buildBatch();
             }
-        } else if (hasBatchDue(nowMs)) {
-            server.copyScheduler().enqueue(this);
+        } else if (hasBatchDue() && isUrgent() && cursor.getScanComplete()) {
+            buildBatch();
+        } else if (hasBatchDue()) {
+            server.copyScheduler().enqueue(this, source.needsTable(cursor));
         }
     }
 
     /** Takes the turn that {@link CopyScheduler} grants. */
-    void sendBatch(int maxBytes) {
-        long nowMs = server.getNowMs();
-        if (canSend(nowMs) && !probeNeeded && hasBatchDue(nowMs)) {
-            sendNext(maxBytes);
-            advanceCopy();
+    void takeTurn() {
+        if (canSend() && !probeNeeded && hasBatchDue()) {
+            buildBatch();
         }
     }
 
     void onReply(CopyReply reply) {
-        if (inFlight.stream().noneMatch(sent -> sent.requestId() == reply.getRequestId())) {
+        if (!requests.anyMatch(sent -> sent.request().getRequestId() == reply.getRequestId())) {
             return;
         }
-        // An accepted batch implies all earlier ones, whose replies may have been lost.
-        SentRequest sent = takeOldest();
-        while (sent.requestId() != reply.getRequestId()) {
-            sent = takeOldest();
+        recipientWait = reply.getDiskFull()
+                ? CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_DISK_FULL
+                : CopyWaitReason.COPY_WAIT_REASON_NONE;
+        if (reply.getPending()) {
+            requests.onPendingReply();
+            return;
         }
+        List<Sent> answered = requests.takeThrough(reply);
+        Sent sent = answered.get(answered.size() - 1);
         if (!reply.hasCursor()) {
-            abandonLeader(sent.transfer().node(), reply.getLeaderNode());
-        } else if (reply.getAccepted() && !sent.probe()) {
-            onAcceptance(sent);
+            abandonLeader(sent.node(), reply.getLeaderNode());
+        } else if (reply.getAccepted() && !sent.isProbe()) {
+            // An accepted batch implies all earlier ones.
+            answered.forEach(this::onAcceptance);
         } else {
-            resumeAt(reply.getCursor(), sent.probe());
+            resumeAt(reply, sent.isProbe());
         }
         advanceCopy();
     }
 
     void onDisconnect(int node) {
-        if (inFlight.stream().anyMatch(sent -> sent.transfer().node() == node)) {
+        if (requests.anyMatch(sent -> sent.node() == node)) {
             abandonLeader(node, 0);
         }
     }
 
     void close() {
         discardInFlight();
-        server.copyScheduler().dequeue(this);
+        source.setCachingChanges(false);
     }
 
-    private boolean canSend(long nowMs) {
-        return isActive() && nowMs >= retryTimeMs && inFlight.size() < MAX_IN_FLIGHT_COUNT;
+    private boolean isActive() {
+        return copy.getMoveId() != 0 && copy.getState() != CopyState.COPY_STATE_APPLIED;
     }
 
-    private boolean hasBatchDue(long nowMs) {
-        return !source.isComplete(cursor)
-                && nowMs >= tailTimeMs
-                && throttle.isOpen(copy.getDirective().getBytesPerSecond(), nowMs);
+    private boolean sendsChanges() {
+        return isActive() && (copy.isFrozen() || !copy.getDirective().getCatchUpDeferred());
     }
 
-    private void sendNext(int maxBytes) {
-        CopyRequest.Builder request = CopyRequest.newBuilder();
-        if (!source.isComplete(cursor)) {
-            request.setBatch(source.buildBatch(cursor, maxBytes));
-            cursor = request.getBatch().getTo();
+    private boolean isScanningTables() {
+        return requests.anyMatch(sent -> CopyRequests.isTableScan(sent.request()));
+    }
+
+    private boolean isDelayingWrites() {
+        return writeCredit.isExhausted()
+                && recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
+                && !probeNeeded
+                && server.getNowMs() >= retryTimeMs
+                && server.copyScheduler().hasCoordinatorContact();
+    }
+
+    /** Returns whether users wait for this copy, so that pacing it for their sake would only harm them. */
+    private boolean isUrgent() {
+        return copy.isFrozen() || (writeCredit.isExhausted() && !server.pacer().hasRateLimit());
+    }
+
+    private CopyWaitReason getWaitReason() {
+        if (!isActive() || recipientWait != CopyWaitReason.COPY_WAIT_REASON_NONE) {
+            return isActive() ? recipientWait : CopyWaitReason.COPY_WAIT_REASON_NONE;
+        } else if (isDelayingWrites()) {
+            return CopyWaitReason.COPY_WAIT_REASON_HOT_ROWS;
+        } else if (!requests.isEmpty() || buildRelease != null || (cursor.getScanComplete() && isCaughtUp())) {
+            return CopyWaitReason.COPY_WAIT_REASON_NONE;
         }
+        return isThrottleOpen() ? CopyWaitReason.COPY_WAIT_REASON_QUEUED : CopyWaitReason.COPY_WAIT_REASON_THROTTLED;
+    }
+
+    private boolean canSend() {
+        return isActive() && buildRelease == null && server.getNowMs() >= retryTimeMs && !requests.isFull();
+    }
+
+    private boolean hasBatchDue() {
+        boolean hasChangesDue = sendsChanges()
+                && !source.isComplete(cursor)
+                && !isScanningTables()
+                && (server.getNowMs() >= tailTimeMs
+                        || writeCredit.isExhausted()
+                        || source.estimateChangeBytes(cursor) >= server.rules().getMaxPageBytes());
+        return (!cursor.getScanComplete() || hasChangesDue) && isThrottleOpen();
+    }
+
+    private boolean isThrottleOpen() {
+        return throttle.isOpen(copy.getDirective().getBytesPerSecond(), server.getNowMs());
+    }
+
+    private void buildBatch() {
         if (source.isComplete(cursor)) {
+            sendRequest(CopyRequest.newBuilder(), true, () -> {});
+            return;
+        }
+        CopyScheduler scheduler = server.copyScheduler();
+        boolean needsTable = source.needsTable(cursor);
+        int maxBytes = getMaxBatchBytes(needsTable);
+        long expectedBytes = cursor.getScanComplete() ? source.estimateChangeBytes(cursor) : copy.getByteCount();
+        Runnable release = needsTable
+                ? scheduler.reserveTable(getRecipient())
+                : scheduler.reserveWindow(REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
+        buildRelease = release;
+        long changeCount = copy.getChangeCount();
+        source.buildBatch(cursor, maxBytes, batch -> {
+            buildRelease = null;
+            if (batch == null) {
+                release.run();
+                retryTimeMs = server.getNowMs() + DISK_FULL_BACKOFF_MS;
+                return;
+            }
+            cursor = batch.getTo();
+            source.recordSent(cursor);
+            boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
+            sendRequest(CopyRequest.newBuilder().setBatch(batch), complete, release);
+            advanceCopy();
+        });
+    }
+
+    /** A throttled copy sends at most half a second's worth at once. */
+    private int getMaxBatchBytes(boolean needsTable) {
+        int maxBytes =
+                needsTable ? server.rules().getMaxTableBytes() : server.rules().getMaxPageBytes();
+        if (copy.isFrozen()) {
+            return maxBytes;
+        }
+        long bytesPerSecond = copy.getDirective().getBytesPerSecond();
+        if (bytesPerSecond > 0) {
+            maxBytes = (int) Math.min(maxBytes, Math.max(MIN_THROTTLED_BATCH_BYTES, bytesPerSecond / 2));
+        }
+        return needsTable ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
+    }
+
+    private void sendRequest(CopyRequest.Builder request, boolean complete, Runnable release) {
+        if (complete) {
             tailTimeMs = server.getNowMs() + TAIL_INTERVAL_MS;
-            if (copy.isFrozen()) {
+            if (copy.isFrozen() && source.isComplete(cursor)) {
                 request.setPrepare(source.buildPrepare());
                 prepareSentMoveId = copy.getMoveId();
             }
         }
-        sendRequest(request);
-    }
-
-    private void sendRequest(CopyRequest.Builder builder) {
-        CopyDirective directive = copy.getDirective();
-        CopyRequest request = builder.setDonor(directive.getDonor())
-                .setRecipient(directive.getRecipient())
+        request.setUrgent(isUrgent())
+                .setDonor(copy.getDirective().getDonor())
+                .setRecipient(getRecipient())
                 .setCopyId(copy.getId())
-                .setRequestId(server.env().random().nextLong())
-                .build();
-        int node = server.directory().guessLeader(directive.getRecipient());
-        // A lone final request has nothing to overtake, so it need not queue behind other copies.
-        Lane lane = request.hasPrepare() && inFlight.isEmpty() ? Lane.DATA : Lane.BULK;
-        int byteCount = request.getSerializedSize();
-        boolean probe = !request.hasBatch() && !request.hasPrepare();
-        CopyWindow.Transfer transfer = server.copyScheduler().acquireCredit(node, byteCount);
-        inFlight.add(new SentRequest(request.getRequestId(), transfer, probe, source.isComplete(cursor)));
-        sentByteCount += byteCount;
-        throttle.consumeBytes(byteCount);
-        if (node != 0) {
-            server.send(node, lane, Envelope.newBuilder().setCopyRequest(request));
-        }
+                .setRequestId(server.env().random().nextLong());
+        Sent sent = requests.sendRequest(
+                server.directory().guessLeader(getRecipient()), request.build(), complete, release);
+        throttle.consumeBytes(sent.getRowByteCount());
     }
 
-    private void onAcceptance(SentRequest sent) {
-        long nowMs = server.getNowMs();
-        timeoutMs = Math.min(
-                MAX_TIMEOUT_MS, MIN_TIMEOUT_MS + 4 * (nowMs - sent.transfer().sendTimeMs()));
-        server.copyScheduler().getWindow().onAcknowledgement(sent.transfer(), nowMs);
+    private void onAcceptance(Sent sent) {
+        CopyBatch batch = sent.request().getBatch();
+        acceptedByteCount += sent.getRowByteCount();
+        if (batch.getFrom().getScanComplete()) {
+            writeCredit.onChangesAccepted(sent.getRowByteCount());
+        } else {
+            scannedByteCount += sent.getRowByteCount();
+        }
+        if (sent.request().hasBatch()) {
+            setAcceptedCursor(batch.getTo());
+        }
         if (sent.complete()) {
             markCaughtUp();
         }
     }
 
-    private void resumeAt(CopyCursor recipientCursor, boolean probe) {
+    private void resumeAt(CopyReply reply, boolean probe) {
         discardInFlight();
-        probeNeeded = source.isBehind(recipientCursor);
+        probeNeeded = source.isBehind(reply.getCursor());
         if (probeNeeded || !probe) {
-            retryTimeMs = server.getNowMs() + REFUSAL_BACKOFF_MS;
+            retryTimeMs = server.getNowMs() + (reply.getDiskFull() ? DISK_FULL_BACKOFF_MS : REFUSAL_BACKOFF_MS);
         }
         if (!probeNeeded) {
-            if (recipientCursor.hasScanCursor()) {
+            cursor = reply.getCursor();
+            if (cursor.hasScanCursor()) {
                 server.env().tracer().hitProbe(ShardProbe.COPY_RESUMED);
             }
-            cursor = recipientCursor;
+            if (!cursor.getScanComplete()) {
+                scannedByteCount = source.estimateScannedBytes(cursor);
+            }
+            setAcceptedCursor(cursor);
             if (source.isComplete(cursor)) {
                 markCaughtUp();
             }
         }
     }
 
+    private void setAcceptedCursor(CopyCursor accepted) {
+        if (accepted.getScanComplete() && !acceptedCursor.getScanComplete()) {
+            onReportChange.run();
+        }
+        acceptedCursor = accepted;
+    }
+
     private void markCaughtUp() {
-        if (isActive() && !isCaughtUp()) {
+        writeCredit.resetBalance();
+        if (sendsChanges() && !isCaughtUp()) {
             caughtUpMoveId = copy.getMoveId();
-            onCaughtUp.run();
+            onReportChange.run();
         }
     }
 
     private void abandonLeader(int node, int hintedLeader) {
         discardInFlight();
-        server.directory().correctLeader(copy.getDirective().getRecipient(), node, hintedLeader);
+        server.directory().correctLeader(getRecipient(), node, hintedLeader);
         probeNeeded = true;
-        if (hintedLeader == 0 || hintedLeader == node || server.getNowMs() - REFUSAL_BACKOFF_MS < retryTimeMs) {
-            retryTimeMs = server.getNowMs() + REFUSAL_BACKOFF_MS;
-        } else {
-            retryTimeMs = server.getNowMs();
+        long nowMs = server.getNowMs();
+        boolean hasNewLeader = hintedLeader != 0 && hintedLeader != node;
+        if (!hasNewLeader) {
+            recipientWait = CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_UNREACHABLE;
         }
+        retryTimeMs = hasNewLeader && nowMs - REFUSAL_BACKOFF_MS >= retryTimeMs ? nowMs : nowMs + REFUSAL_BACKOFF_MS;
     }
 
     private void discardInFlight() {
-        while (!inFlight.isEmpty()) {
-            takeOldest();
+        source.cancelBuild();
+        if (buildRelease != null) {
+            buildRelease.run();
+            buildRelease = null;
         }
+        requests.discardAll();
+        server.copyScheduler().dequeue(this);
         prepareSentMoveId = 0;
         tailTimeMs = Long.MIN_VALUE;
     }
-
-    private SentRequest takeOldest() {
-        SentRequest sent = inFlight.remove();
-        server.copyScheduler().releaseCredit(sent.transfer().byteCount());
-        return sent;
-    }
-
-    /** {@code complete} means that the request carried everything that the donor had applied when it was built. */
-    private record SentRequest(long requestId, CopyWindow.Transfer transfer, boolean probe, boolean complete) {}
 }

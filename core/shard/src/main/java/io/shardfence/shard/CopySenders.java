@@ -2,6 +2,8 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.shard.state.Copy;
+import io.shardfence.shard.state.RowAddress;
+import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -10,18 +12,38 @@ import org.jspecify.annotations.Nullable;
 final class CopySenders {
     private final ServerContext server;
     private final ShardState state;
-    private final Runnable onCaughtUp;
+    private final Runnable onReportChange;
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
+    private boolean hasDelayedWrites;
 
-    CopySenders(ServerContext server, ShardState state, Runnable onCaughtUp) {
+    CopySenders(ServerContext server, ShardState state, Runnable onReportChange) {
         this.server = server;
         this.state = state;
-        this.onCaughtUp = onCaughtUp;
+        this.onReportChange = onReportChange;
     }
 
     @Nullable
     CopySender find(long copyId) {
         return senders.get(copyId);
+    }
+
+    /** Returns false if a write must wait for the copy of its chunk to catch up. */
+    boolean admitWrite(RowAddress row, int byteCount) {
+        Copy copy = state.getCopies().findByChunk(row.chunk());
+        CopySender sender = copy == null ? null : senders.get(copy.getId());
+        if (sender == null || sender.admitWrite(row.key(), byteCount)) {
+            return true;
+        }
+        server.env().tracer().hitProbe(ShardProbe.HOT_WRITE_DELAYED);
+        hasDelayedWrites = true;
+        return false;
+    }
+
+    /** Returns whether a write was delayed since the last call. */
+    boolean takeDelayedWrites() {
+        boolean delayed = hasDelayedWrites;
+        hasDelayedWrites = false;
+        return delayed;
     }
 
     /** Matches the senders to the applied state. */
@@ -33,7 +55,7 @@ final class CopySenders {
         }
         for (Copy copy : state.getCopies().getAll()) {
             if (needsSender(copy) && !senders.containsKey(copy.getId())) {
-                senders.put(copy.getId(), new CopySender(server, state, copy, onCaughtUp));
+                senders.put(copy.getId(), new CopySender(server, state, copy, onReportChange));
             }
         }
         advanceAll();

@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
@@ -61,6 +62,11 @@ final class HostedShards implements StateMachine.Factory {
                 raftHost.joinGroup(info.getId(), info.getReplicasList());
             }
             setTargetMembers(info.getId());
+        }
+        for (TableFiles.LabelledTable file : server.tableFiles().list()) {
+            if (!raftHost.hasGroup(file.label().group())) {
+                server.tableFiles().delete(file.table().getId());
+            }
         }
     }
 

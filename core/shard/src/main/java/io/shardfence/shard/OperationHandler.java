@@ -19,6 +19,7 @@ import io.shardfence.shard.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one shard's reads and writes, in one log entry and one read confirmation per turn. */
 final class OperationHandler {
@@ -33,15 +34,20 @@ final class OperationHandler {
     private final ShardState state;
     private final Replica replica;
     private final Proposals proposals;
+    private final CopySenders senders;
     private final DeferredTask flush;
     private ArrayDeque<PendingOperation> waiting = new ArrayDeque<>();
     private List<PendingOperation> reads = new ArrayList<>();
+    private List<PendingOperation> scheduledReads = new ArrayList<>();
     private List<PendingOperation> writes = new ArrayList<>();
     private int writeBytes;
+    private boolean closed;
     private long guardedTerm;
     private long termStartTime;
 
-    OperationHandler(ServerContext server, ShardState state, Replica replica, Proposals proposals) {
+    OperationHandler(
+            ServerContext server, ShardState state, Replica replica, Proposals proposals, CopySenders senders) {
+        this.senders = senders;
         this.server = server;
         this.state = state;
         this.replica = replica;
@@ -49,6 +55,7 @@ final class OperationHandler {
         this.flush = new DeferredTask(server.env().scheduler(), () -> {
             proposeWrites();
             confirmReads();
+            readRows();
         });
     }
 
@@ -60,13 +67,13 @@ final class OperationHandler {
             sendResult(pending, ResultCode.RESULT_CODE_INVALID);
         } else if (!pending.isRead()
                 && replica.isLeader()
-                && isOverloaded()
+                && isOverloaded(operation)
                 && state.getAccess(locateRow(pending).chunk()) != Access.REDIRECT) {
             server.replies()
                     .sendResult(
                             pending,
                             createResult(ResultCode.RESULT_CODE_OVERLOADED)
-                                    .setStorageCongested(server.storeCongested().getAsBoolean()));
+                                    .setStorageCongested(isStoreUnavailable(operation)));
         } else {
             dispatchOperation(pending);
         }
@@ -87,9 +94,19 @@ final class OperationHandler {
         }
     }
 
-    private boolean isOverloaded() {
-        return replica.getUnappliedByteCount() > MAX_UNAPPLIED_BYTES
-                || server.storeCongested().getAsBoolean();
+    void close() {
+        closed = true;
+        expireWaiting(Long.MAX_VALUE / 2);
+    }
+
+    private boolean isOverloaded(Operation write) {
+        return replica.getUnappliedByteCount() > MAX_UNAPPLIED_BYTES || isStoreUnavailable(write);
+    }
+
+    /** A full disk takes deletes, which are how it gets space back. */
+    private boolean isStoreUnavailable(Operation write) {
+        return server.store().isCongested()
+                || (server.store().isDiskNearlyFull() && write.getKind() != OperationKind.OPERATION_KIND_DELETE);
     }
 
     private void dispatchOperation(PendingOperation pending) {
@@ -99,13 +116,19 @@ final class OperationHandler {
             } else {
                 sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
             }
-        } else if (checkAccess(pending, locateRow(pending))) {
-            if (pending.isRead()) {
-                flush.request();
-                reads.add(pending);
-            } else {
-                guardWrite(pending);
-            }
+            return;
+        }
+        RowAddress row = locateRow(pending);
+        if (!checkAccess(pending, row)) {
+            return;
+        }
+        if (pending.isRead()) {
+            flush.request();
+            reads.add(pending);
+        } else if (senders.admitWrite(row, pending.getByteCount())) {
+            guardWrite(pending);
+        } else {
+            enqueueOperation(pending);
         }
     }
 
@@ -184,26 +207,63 @@ final class OperationHandler {
                 .scheduleRead(
                         pending.peer(),
                         Lane.DATA,
-                        () -> readRow(pending),
+                        () -> {
+                            server.replies().getReadScheduler().beginStoreRead();
+                            scheduledReads.add(pending);
+                            flush.request();
+                        },
                         () -> sendResult(pending, ResultCode.RESULT_CODE_NO_REPLY_SPACE));
     }
 
-    private void readRow(PendingOperation pending) {
-        if (!replica.isLeader()) {
+    private void readRows() {
+        if (scheduledReads.isEmpty()) {
+            return;
+        }
+        List<PendingOperation> scheduled = scheduledReads;
+        scheduledReads = new ArrayList<>();
+        long term = replica.getTerm();
+        List<StoreRead> batch = new ArrayList<>(scheduled.size());
+        for (PendingOperation pending : scheduled) {
+            RowAddress row = locateRow(pending);
+            if (checkRead(pending, row, term)) {
+                batch.add(new StoreRead(pending, row, state.getStorageId(row)));
+            } else {
+                server.replies().getReadScheduler().endStoreRead(0);
+            }
+        }
+        state.readRows(batch.stream().map(StoreRead::row).toList(), values -> {
+            for (int index = 0; index < batch.size(); index++) {
+                finishRead(batch.get(index), term, values.get(index));
+            }
+        });
+    }
+
+    /** Returns true if this replica leads in {@code term} and serves the row. Otherwise it disposes of the read. */
+    private boolean checkRead(PendingOperation pending, RowAddress row, long term) {
+        if (closed || !replica.isLeader() || replica.getTerm() != term) {
             sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
-            return;
-        }
-        RowAddress row = locateRow(pending);
-        if (!checkAccess(pending, row)) {
+        } else if (!checkAccess(pending, row)) {
             server.env().tracer().hitProbe(ShardProbe.READ_BLOCKED_AFTER_READ_INDEX);
-            return;
-        }
-        if (!state.isCurrentRestoreToken(pending.operation().getRestoreToken())) {
+        } else if (!state.isCurrentRestoreToken(pending.operation().getRestoreToken())) {
             sendResult(pending, ResultCode.RESULT_CODE_RESTORE_FENCE);
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private void finishRead(StoreRead read, long term, byte @Nullable [] value) {
+        PendingOperation pending = read.pending();
+        int byteCount = READ_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+        server.replies().getReadScheduler().endStoreRead(byteCount);
+        server.replies().getReadScheduler().recordReadBytes(byteCount);
+        // The rows of a chunk that left during the read may have been deleted, even if it has come back since.
+        if (!checkRead(pending, read.row(), term)) {
+            return;
+        } else if (state.getStorageId(read.row()) != read.storageId()) {
+            dispatchOperation(pending);
             return;
         }
-        byte[] value = state.readRow(row);
-        server.replies().getReadScheduler().recordReadBytes(READ_OVERHEAD_BYTES + (value == null ? 0 : value.length));
         Result.Builder result =
                 createResult(value == null ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK);
         if (value != null && pending.operation().getKind() == OperationKind.OPERATION_KIND_GET) {
@@ -224,6 +284,8 @@ final class OperationHandler {
         Result.Builder result = Result.newBuilder().setCode(code).setMapVersion(state.getMapVersion());
         return replica.isLeader() ? result : result.setLeaderNode(replica.getLeader());
     }
+
+    private record StoreRead(PendingOperation pending, RowAddress row, long storageId) {}
 
     private final class WriteListener implements Proposals.Listener {
         private final List<PendingOperation> batch;

@@ -1,12 +1,13 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.RowCursor;
-import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowPage;
+import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A storage snapshot of the owned rows, in numbered pages. Reading a page determines where the next one starts. */
@@ -17,53 +18,63 @@ final class PagedSnapshot {
     /** How many pages may be read only to find where a requested one starts. */
     private static final int MAX_SKIPPED_PAGE_COUNT = 16;
 
-    private final ShardState state;
-    private final StoreSnapshot store;
-    private final List<Extent> extents;
+    private final RowSnapshot rows;
     private final int maxPageBytes;
     private final Long2ObjectLinkedOpenHashMap<RowCursor> cursorsByPage = new Long2ObjectLinkedOpenHashMap<>();
+    /** The first is being read. {@link ReadScheduler} limits their number. */
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+
     private long lastPageIndex = Long.MAX_VALUE;
 
+    private record Request(long pageIndex, Consumer<@Nullable RowPage> onPage) {}
+
     PagedSnapshot(ShardState state, int maxPageBytes) {
-        this.state = state;
-        this.store = state.openSnapshot();
-        this.extents = state.getOccupiedExtents(0, Integer.MAX_VALUE);
+        this.rows = state.openSnapshot(state.getOccupiedExtents(0, Integer.MAX_VALUE));
         this.maxPageBytes = maxPageBytes;
         cursorsByPage.put(0, RowCursor.getDefaultInstance());
     }
 
-    /** Returns null if {@code pageIndex} is too far ahead of the pages read so far, or too far behind them. */
-    @Nullable
-    RowPage readPage(long pageIndex) {
-        // One lost or late request must not make the client retry all of the requests behind it.
-        long knownIndex = cursorsByPage.lastLongKey();
-        if (pageIndex > knownIndex && pageIndex - knownIndex <= MAX_SKIPPED_PAGE_COUNT) {
-            for (long skippedIndex = knownIndex; skippedIndex < pageIndex; skippedIndex++) {
-                readKnownPage(skippedIndex);
-            }
+    /** The page is null if it is too far ahead of those read so far or too far behind them, or if the snapshot closes. */
+    void readPage(long pageIndex, Consumer<@Nullable RowPage> onPage) {
+        requests.add(new Request(pageIndex, onPage));
+        if (requests.size() == 1) {
+            serveRequests();
         }
-        return readKnownPage(pageIndex);
     }
 
-    private @Nullable RowPage readKnownPage(long pageIndex) {
-        if (pageIndex > lastPageIndex) {
-            return new RowPage(List.of(), null);
+    void close() {
+        rows.close();
+        while (!requests.isEmpty()) {
+            requests.remove().onPage().accept(null);
         }
-        RowCursor from = cursorsByPage.get(pageIndex);
-        if (from == null) {
-            return null;
+    }
+
+    private void serveRequests() {
+        while (!requests.isEmpty()) {
+            long pageIndex = requests.element().pageIndex();
+            // One lost or late request must not make the client retry all of the requests behind it.
+            long knownIndex = cursorsByPage.lastLongKey();
+            long readIndex =
+                    pageIndex - knownIndex <= MAX_SKIPPED_PAGE_COUNT ? Math.min(pageIndex, knownIndex) : pageIndex;
+            RowCursor from = cursorsByPage.get(readIndex);
+            if (pageIndex <= lastPageIndex && from != null) {
+                rows.readPage(from, Integer.MAX_VALUE, maxPageBytes, page -> onPageRead(readIndex, page));
+                return;
+            }
+            requests.remove().onPage().accept(pageIndex > lastPageIndex ? new RowPage(List.of(), null) : null);
         }
-        RowPage page = RowPage.read(store, state.getSpace(), extents, from, Integer.MAX_VALUE, maxPageBytes);
+    }
+
+    private void onPageRead(long pageIndex, RowPage page) {
         RowCursor next = page.next();
         if (next == null) {
             lastPageIndex = pageIndex;
         } else if (cursorsByPage.put(pageIndex + 1, next) == null && cursorsByPage.size() > MAX_CURSOR_COUNT) {
             cursorsByPage.removeFirst();
         }
-        return page;
-    }
-
-    void close() {
-        store.close();
+        if (requests.element().pageIndex() == pageIndex) {
+            requests.remove().onPage().accept(page);
+        }
+        serveRequests();
     }
 }

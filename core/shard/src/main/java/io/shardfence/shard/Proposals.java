@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
@@ -21,6 +23,13 @@ final class Proposals {
         return replica.isLeader()
                 && replica.propose(proposal.entry().toByteString(), proposal)
                 && unapplied.add(proposal);
+    }
+
+    /** Returns the entry that {@code context} stands for, or else decodes {@code command}. */
+    static ShardEntry getEntry(ByteString command, @Nullable Object context) {
+        return context instanceof Proposal proposal
+                ? proposal.entry()
+                : Protos.parseAliased(ShardEntry.parser(), command);
     }
 
     /** Returns the proposal that {@code context} stands for, unless it was abandoned. */

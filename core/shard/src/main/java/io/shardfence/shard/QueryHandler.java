@@ -11,10 +11,11 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Extent;
-import io.shardfence.shard.state.RowPage;
+import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the reads that concern a whole shard: its chunks, its snapshots and key scans. */
 final class QueryHandler {
@@ -30,6 +31,7 @@ final class QueryHandler {
     private final Replica replica;
     private final OpenSnapshots snapshots;
     private int unconfirmedCount;
+    private boolean closed;
 
     QueryHandler(ServerContext server, ShardState state, Replica replica, OpenSnapshots snapshots) {
         this.server = server;
@@ -56,10 +58,11 @@ final class QueryHandler {
     void handleQuery(int peer, ShardQuery query) {
         Consumer<ShardQueryReply.Builder> respond = reply -> sendReply(server, peer, query, reply);
         switch (query.getQueryCase()) {
-            case LIST_CHUNKS -> readLinearizably(peer, query, this::listChunks);
-            case OPEN_SNAPSHOT -> readRows(peer, query, () -> listChunks().setSnapshotId(snapshots.openSnapshot()));
-            case SCAN_KEYS -> readRows(peer, query, () -> scanKeys(query.getScanKeys()));
-            case READ_SNAPSHOT -> scheduleRead(peer, query, () -> readSnapshot(query.getReadSnapshot()));
+            case LIST_CHUNKS -> readLinearizably(peer, query, () -> respond.accept(listChunks()));
+            case OPEN_SNAPSHOT ->
+                readRows(peer, query, () -> respond.accept(listChunks().setSnapshotId(snapshots.openSnapshot())));
+            case SCAN_KEYS -> readRows(peer, query, () -> scanKeys(query.getScanKeys(), respond));
+            case READ_SNAPSHOT -> scheduleRead(peer, query, () -> readSnapshot(query.getReadSnapshot(), respond));
             case CLOSE_SNAPSHOT -> {
                 snapshots.close(query.getCloseSnapshot().getSnapshotId());
                 respond.accept(createReply(ResultCode.RESULT_CODE_OK));
@@ -68,16 +71,21 @@ final class QueryHandler {
         }
     }
 
-    private void readRows(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
-        readLinearizably(
-                peer,
-                query,
-                () -> state.isCurrentRestoreToken(query.getRestoreToken())
-                        ? read.get()
-                        : createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
+    void close() {
+        closed = true;
     }
 
-    private void readLinearizably(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
+    private void readRows(int peer, ShardQuery query, Runnable read) {
+        readLinearizably(peer, query, () -> {
+            if (state.isCurrentRestoreToken(query.getRestoreToken())) {
+                read.run();
+            } else {
+                sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
+            }
+        });
+    }
+
+    private void readLinearizably(int peer, ShardQuery query, Runnable read) {
         if (unconfirmedCount == MAX_UNCONFIRMED_COUNT) {
             sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_OVERLOADED));
             return;
@@ -86,23 +94,30 @@ final class QueryHandler {
         replica.confirmRead(confirmed -> {
             unconfirmedCount--;
             scheduleRead(peer, query, () -> {
-                if (!confirmed || !replica.isLeader()) {
-                    return createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader());
+                if (!confirmed || closed || !replica.isLeader()) {
+                    sendReply(
+                            server,
+                            peer,
+                            query,
+                            createReply(ResultCode.RESULT_CODE_NOT_LEADER).setLeaderNode(replica.getLeader()));
+                } else if (state.isInitialized()) {
+                    read.run();
+                } else {
+                    sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
                 }
-                return state.isInitialized() ? read.get() : createReply(ResultCode.RESULT_CODE_UNAVAILABLE);
             });
         });
     }
 
     /** A query counts as a full page, whatever it returns. */
-    private void scheduleRead(int peer, ShardQuery query, Supplier<ShardQueryReply.Builder> read) {
+    private void scheduleRead(int peer, ShardQuery query, Runnable read) {
         ReadScheduler scheduler = server.replies().getReadScheduler();
         scheduler.scheduleRead(
                 peer,
                 getLane(query),
                 () -> {
                     scheduler.recordReadBytes(server.rules().getMaxPageBytes());
-                    sendReply(server, peer, query, read.get());
+                    read.run();
                 },
                 () -> sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_NO_REPLY_SPACE)));
     }
@@ -112,52 +127,60 @@ final class QueryHandler {
                 .addAllChunks(state.getOwnership().getOwnedRanges());
     }
 
-    private ShardQueryReply.Builder readSnapshot(ReadSnapshot request) {
+    private void readSnapshot(ReadSnapshot request, Consumer<ShardQueryReply.Builder> respond) {
         PagedSnapshot snapshot = snapshots.renewSnapshot(request.getSnapshotId());
         if (snapshot == null) {
-            return createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED);
+            respond.accept(createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED));
+            return;
         }
-        RowPage page = snapshot.readPage(request.getPageIndex());
-        if (page == null) {
-            return createReply(ResultCode.RESULT_CODE_UNAVAILABLE);
-        }
-        ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_OK).addAllRows(page.rows());
-        RowCursor next = page.next();
+        server.replies().getReadScheduler().beginStoreRead();
+        snapshot.readPage(request.getPageIndex(), page -> {
+            server.replies().getReadScheduler().endStoreRead(server.rules().getMaxPageBytes());
+            respond.accept(
+                    page == null
+                            ? createReply(ResultCode.RESULT_CODE_UNAVAILABLE)
+                            : createPageReply(page.rows(), page.next()));
+        });
+    }
+
+    private static ShardQueryReply.Builder createPageReply(List<Row> rows, @Nullable RowCursor next) {
+        ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_OK).addAllRows(rows);
         return next == null ? reply : reply.setNext(next);
     }
 
-    private ShardQueryReply.Builder scanKeys(ScanKeys request) {
+    private void scanKeys(ScanKeys request, Consumer<ShardQueryReply.Builder> respond) {
         int start = state.getSpace().getChunk(request.getFrom().getPosition());
-        return switch (state.getAccess(start)) {
-            case SERVE -> scanServedKeys(request, start);
-            case WAIT -> createReply(ResultCode.RESULT_CODE_UNAVAILABLE);
+        switch (state.getAccess(start)) {
+            case SERVE -> scanServedKeys(request, start, respond);
+            case WAIT -> respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
             case REDIRECT -> {
                 Extent hint = state.getOwnership().findExtent(start);
                 ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_NOT_OWNER);
-                yield hint == null ? reply : reply.setOwnerShard(hint.owner());
+                respond.accept(hint == null ? reply : reply.setOwnerShard(hint.owner()));
             }
-        };
+        }
     }
 
-    private ShardQueryReply.Builder scanServedKeys(ScanKeys request, int start) {
+    private void scanServedKeys(ScanKeys request, int start, Consumer<ShardQueryReply.Builder> respond) {
         // A frozen chunk may already belong to its recipient, so the scan ends before it.
         int end = state.getCopies()
                 .findNextFrozenChunk(
                         start, state.getOwnership().findOwnedEnd(start, start + MAX_SCAN_CHUNKS, MAX_SCAN_EXTENTS));
         int maxKeyCount = Math.max(1, Math.min(request.getMaxKeyCount(), MAX_SCAN_KEYS));
-        RowPage page = state.readPage(
-                state.getOccupiedExtents(start, end),
-                request.getFrom(),
-                maxKeyCount,
-                server.rules().getMaxPageBytes());
-        ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_OK);
-        page.rows().forEach(row -> reply.addRows(Row.newBuilder().setKey(row.getKey())));
-        RowCursor next = page.next();
-        if (next != null) {
-            reply.setNext(next);
-        } else if (end < state.getSpace().chunkCount()) {
-            reply.setNext(RowCursor.newBuilder().setPosition(state.getSpace().getFirstPosition(end)));
-        }
-        return reply;
+        RowCursor afterEnd = end < state.getSpace().chunkCount()
+                ? RowCursor.newBuilder()
+                        .setPosition(state.getSpace().getFirstPosition(end))
+                        .build()
+                : null;
+        RowSnapshot snapshot = state.openSnapshot(state.getOccupiedExtents(start, end));
+        server.replies().getReadScheduler().beginStoreRead();
+        snapshot.readPage(request.getFrom(), maxKeyCount, server.rules().getMaxPageBytes(), page -> {
+            snapshot.close();
+            server.replies().getReadScheduler().endStoreRead(server.rules().getMaxPageBytes());
+            List<Row> keys = page.rows().stream()
+                    .map(row -> Row.newBuilder().setKey(row.getKey()).build())
+                    .toList();
+            respond.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd));
+        });
     }
 }

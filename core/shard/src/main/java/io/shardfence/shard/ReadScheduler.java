@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.shard.state.ShardProbe;
@@ -15,25 +17,34 @@ final class ReadScheduler {
     /** Well below a router's timeout, so that it can ask again. */
     static final long MAX_WAIT_MS = 250;
 
+    /** With the next limit, bounds the values that the store is reading, whose sizes are unknown until it has. */
+    private static final int MAX_STORE_READ_COUNT = 128;
+
+    private static final int MAX_STORE_READ_BYTES = 16 << 20;
     private static final int MAX_PEER_WAITING_COUNT = 4_096;
     private static final int MAX_WAITING_COUNT = 16_384;
 
     private final Environment env;
     private final Int2ObjectLinkedOpenHashMap<ArrayDeque<Read>> queues = new Int2ObjectLinkedOpenHashMap<>();
+    private final DeferredTask resumeTask;
     private int waitingCount;
     private long turnBytes;
     private boolean turnScheduled;
+    private int storeReadCount;
+    /** The size of the largest recent result, which each smaller one lowers a little. */
+    private int expectedReadBytes = Limits.MAX_VALUE_BYTES;
 
     private record Read(Lane lane, long expiryMs, Runnable task, Runnable onRefusal) {}
 
     ReadScheduler(Environment env) {
         this.env = env;
+        resumeTask = new DeferredTask(env.scheduler(), this::runWaitingReads);
     }
 
     /** Runs either {@code task}, whose reply goes to {@code peer}, or {@code onRefusal}, possibly within the call. */
     void scheduleRead(int peer, Lane lane, Runnable task, Runnable onRefusal) {
         ArrayDeque<Read> queue = queues.get(peer);
-        if (queue == null && turnBytes < MAX_TURN_BYTES && env.network().canSendReply(peer, lane)) {
+        if (queue == null && canStartRead() && env.network().canSendReply(peer, lane)) {
             task.run();
         } else if (waitingCount >= MAX_WAITING_COUNT || (queue != null && queue.size() >= MAX_PEER_WAITING_COUNT)) {
             onRefusal.run();
@@ -50,6 +61,25 @@ final class ReadScheduler {
         turnBytes += byteCount;
     }
 
+    /** Counts a read that a task passes to the store, until {@link #endStoreRead}. */
+    void beginStoreRead() {
+        storeReadCount++;
+    }
+
+    void endStoreRead(int byteCount) {
+        storeReadCount--;
+        expectedReadBytes = Math.max(byteCount, expectedReadBytes - expectedReadBytes / 8);
+        if (!queues.isEmpty()) {
+            resumeTask.request();
+        }
+    }
+
+    private boolean canStartRead() {
+        return turnBytes < MAX_TURN_BYTES
+                && storeReadCount < MAX_STORE_READ_COUNT
+                && (long) storeReadCount * expectedReadBytes < MAX_STORE_READ_BYTES;
+    }
+
     private void scheduleTurn() {
         if (!turnScheduled && !queues.isEmpty()) {
             turnScheduled = true;
@@ -59,6 +89,12 @@ final class ReadScheduler {
 
     private void runTurn() {
         turnBytes = 0;
+        runWaitingReads();
+        turnScheduled = false;
+        scheduleTurn();
+    }
+
+    private void runWaitingReads() {
         long nowMs = env.scheduler().getNowMs();
         int blockedPeerCount = 0;
         while (blockedPeerCount < queues.size() && turnBytes < MAX_TURN_BYTES) {
@@ -66,7 +102,7 @@ final class ReadScheduler {
             ArrayDeque<Read> queue = queues.getAndMoveToLast(peer);
             Read read = queue.element();
             boolean expired = nowMs >= read.expiryMs();
-            if (!expired && !env.network().canSendReply(peer, read.lane())) {
+            if (!expired && !(canStartRead() && env.network().canSendReply(peer, read.lane()))) {
                 blockedPeerCount++;
                 continue;
             }
@@ -78,7 +114,5 @@ final class ReadScheduler {
             }
             (expired ? read.onRefusal() : read.task()).run();
         }
-        turnScheduled = false;
-        scheduleTurn();
     }
 }

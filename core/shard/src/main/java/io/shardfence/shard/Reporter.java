@@ -3,7 +3,6 @@ package io.shardfence.shard;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
-import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.raft.Replica;
@@ -75,7 +74,7 @@ final class Reporter {
             // The jitter keeps the shards of one server from computing their chunk sizes in the same turn.
             nextBroadcastMs =
                     lastReportMs + BROADCAST_INTERVAL_MS - server.env().random().nextLong(BROADCAST_INTERVAL_MS / 5);
-            builder.setChunkSizes(state.getDigests().computeSizes());
+            builder.setChunkSizes(state.getSamples().computeSizes());
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion);
             }
@@ -101,15 +100,12 @@ final class Reporter {
                 .setInheritedActionCount(state.getFence().getInheritedActionCount())
                 .setRaftTerm(replica.getTerm())
                 .setReportNumber(++reportNumber)
-                .setByteCount(state.estimateByteCount());
+                .setByteCount(state.getByteCount());
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);
             CopySender sender = senders.apply(copy.getId());
-            if (sender != null && copy.getState() == CopyState.COPY_STATE_COPYING) {
-                line.setAwaitingCredit(sender.isAwaitingCredit());
-                if (sender.isCaughtUp()) {
-                    line.setState(CopyState.COPY_STATE_CAUGHT_UP);
-                }
+            if (sender != null) {
+                sender.describeProgress(line);
             }
             builder.addCopies(line);
         }

@@ -2,24 +2,29 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.shard.state.GarbageCollector;
-import io.shardfence.shard.state.RowDigestCache;
 import io.shardfence.shard.state.ShardRules;
-import java.util.function.BooleanSupplier;
+import io.shardfence.transfer.Pacer;
+import io.shardfence.transfer.TableTransfers;
 
 /** What the shard replicas of one server share. */
 record ServerContext(
         Environment env,
         ShardRules rules,
-        BooleanSupplier storeCongested,
+        StateStore store,
+        TableTransfers transfers,
+        Pacer pacer,
         ShardDirectory directory,
-        RowDigestCache digestCache,
         ClientReplies replies,
-        CopyScheduler copyScheduler,
-        GarbageCollector garbageCollector) {
+        CopyScheduler copyScheduler) {
     long getNowMs() {
         return env.scheduler().getNowMs();
+    }
+
+    TableFiles tableFiles() {
+        return transfers.getFiles();
     }
 
     void send(int peer, Lane lane, Envelope.Builder message) {

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
@@ -20,11 +21,14 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.TableReply;
+import io.shardfence.protocol.wire.TableRequest;
+import io.shardfence.protocol.wire.TableState;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
-import io.shardfence.shard.state.GarbageCollector;
-import io.shardfence.shard.state.RowDigestCache;
+import io.shardfence.raft.Replica;
+import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ShardRules;
 import java.util.List;
 import java.util.function.Consumer;
@@ -52,17 +56,17 @@ public final class ServerNode implements Endpoint {
             RaftOptions options) {
         ShardDirectory directory = new ShardDirectory(seed);
         coordinatorLinks = new CoordinatorLinks(env, directory);
+        raftHost = new RaftHost(env, logStore, stateStore, this::openShard, options);
         server = new ServerContext(
                 env.withNetwork(coordinatorLinks),
                 rules,
-                stateStore::isCongested,
+                stateStore,
+                raftHost.getTransfers(),
+                raftHost.getPacer(),
                 directory,
-                new RowDigestCache(),
                 new ClientReplies(env),
-                new CopyScheduler(env.scheduler(), rules.getMaxPageBytes()),
-                new GarbageCollector(env.scheduler()));
+                new CopyScheduler(env.scheduler(), raftHost.getPacer()));
         shards = new HostedShards(server);
-        raftHost = new RaftHost(env, logStore, stateStore, shards, options);
         server.replies().setLatencyListener(raftHost.getPacer()::recordLatency);
     }
 
@@ -108,10 +112,6 @@ public final class ServerNode implements Endpoint {
         return server.copyScheduler().getSentByteCount();
     }
 
-    public long getCopyWindowBytes() {
-        return server.copyScheduler().getWindow().getLimitBytes();
-    }
-
     @Override
     public void onMessage(int peer, Envelope message) {
         switch (message.getBodyCase()) {
@@ -121,6 +121,8 @@ public final class ServerNode implements Endpoint {
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
+            case TABLE_REQUEST -> onTableRequest(peer, message.getTableRequest());
+            case TABLE_REPLY -> onTableReply(peer, message.getTableReply());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {
                 coordinatorLinks.onDirectHeartbeat(peer, message.getCoordinatorHeartbeat());
@@ -140,9 +142,12 @@ public final class ServerNode implements Endpoint {
         shards.getAll().forEach(shard -> shard.onDisconnect(peer));
     }
 
+    private StateMachine openShard(int group, KeyValueStore store, Replica replica) {
+        return shards.open(group, store, replica);
+    }
+
     private void onDataRequest(int peer, DataRequest request) {
         long nowMs = server.getNowMs();
-        server.copyScheduler().onUserOperations(request.getOperationsCount());
         server.replies().getWriteGuard().confirmWrites(request.getConfirmedWritesList(), request.getConfirmedTime());
         for (Operation operation : request.getOperationsList()) {
             PendingOperation pending = new PendingOperation(peer, operation, nowMs, request.getConfirmedTime());
@@ -178,6 +183,22 @@ public final class ServerNode implements Endpoint {
         ShardReplica shard = shards.find(reply.getDonor());
         if (shard != null) {
             shard.onCopyReply(reply);
+        }
+    }
+
+    private void onTableRequest(int peer, TableRequest request) {
+        ShardReplica shard = shards.find(request.getShard());
+        if (shard != null) {
+            shard.onTableRequest(peer, request);
+        } else {
+            ReplicaTables.sendReply(server, peer, request, TableState.TABLE_STATE_ABSENT);
+        }
+    }
+
+    private void onTableReply(int peer, TableReply reply) {
+        ShardReplica shard = shards.find(reply.getShard());
+        if (shard != null) {
+            shard.onTableReply(peer, reply);
         }
     }
 

@@ -30,6 +30,10 @@ final class ShardDirectory {
         return coordinators;
     }
 
+    List<Integer> getReplicas(int shard) {
+        return shard < topology.getShardsCount() ? topology.getShards(shard).getReplicasList() : List.of();
+    }
+
     /** Returns 0 if the shard is not in the topology yet. */
     int guessLeader(int shard) {
         if (shard >= topology.getShardsCount()) {

@@ -1,7 +1,6 @@
 package io.shardfence.shard;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.CopyReply;
@@ -12,6 +11,8 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.TableReply;
+import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.DirectiveActions;
@@ -19,6 +20,7 @@ import io.shardfence.shard.state.RecipientActions;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: it applies the log, and while it leads it passes messages to the leader's components. */
@@ -34,39 +36,56 @@ final class ShardReplica implements StateMachine {
     private final OperationHandler operations;
     private final OpenSnapshots snapshots;
     private final QueryHandler queries;
+    private final ReplicaTables tables;
     private final CopyReceiver receiver;
     private final CopySenders senders;
     private final Reporter reporter;
     private Directive lastProposedDirective = Directive.getDefaultInstance();
+    private @Nullable EntryPreparation preparation;
     private long appliedIndex;
 
     ShardReplica(ServerContext server, int shard, KeyValueStore store, Replica replica, Runnable onClose) {
         this.server = server;
         this.replica = replica;
         this.onClose = onClose;
-        state = new ShardState(shard, store, server.digestCache(), server.rules(), server.env());
+        state = new ShardState(shard, store, server.rules(), server.env());
         directiveActions = new DirectiveActions(state);
         writeActions = new WriteActions(state);
         recipientActions = new RecipientActions(state);
         proposals = new Proposals(replica);
-        operations = new OperationHandler(server, state, replica, proposals);
+        senders = new CopySenders(server, state, this::requestReport);
+        operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
         queries = new QueryHandler(server, state, replica, snapshots);
-        receiver = new CopyReceiver(server, state, replica, proposals);
-        senders = new CopySenders(server, state, this::requestReport);
+        tables = new ReplicaTables(server, state, replica);
+        receiver = new CopyReceiver(server, state, replica, proposals, tables);
         reporter = new Reporter(server, state, replica, senders::find);
+    }
+
+    @Override
+    public boolean prepare(long index, ByteString command, @Nullable Object context) {
+        if (preparation == null) {
+            ShardEntry entry = Proposals.getEntry(command, context);
+            MissingTable table = recipientActions.needsTable(entry.getCopy())
+                    ? new MissingTable(server, replica, tables, index, entry.getCopy())
+                    : null;
+            preparation = new EntryPreparation(entry, state, replica, table);
+        }
+        return preparation.isReady();
     }
 
     @Override
     public void apply(long index, long term, ByteString command, @Nullable Object context) {
         Proposals.Proposal proposal = proposals.takeProposal(context);
-        ShardEntry entry = proposal != null ? proposal.entry() : Protos.parseAliased(ShardEntry.parser(), command);
+        EntryPreparation prepared = Objects.requireNonNull(preparation);
+        preparation = null;
+        ShardEntry entry = prepared.getEntry();
         Proposals.Listener listener = proposal != null ? proposal.listener() : Proposals.Listener.NONE;
         appliedIndex = index;
         boolean accepted = switch (entry.getActionCase()) {
             case DIRECTIVE -> directiveActions.applyDirective(entry.getDirective());
             case WRITES -> applyWrites(entry.getWrites(), listener);
-            case COPY -> recipientActions.applyRequest(entry.getCopy());
+            case COPY -> recipientActions.applyRequest(entry.getCopy(), prepared.skipsTable());
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
@@ -82,7 +101,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void saveChanges() {
-        state.saveCheckpoint();
+        state.saveChanges();
     }
 
     @Override
@@ -98,9 +117,11 @@ final class ShardReplica implements StateMachine {
     @Override
     public void close() {
         resignLeadership();
-        operations.expireWaiting(Long.MAX_VALUE / 2);
+        operations.close();
+        queries.close();
+        preparation = null;
         snapshots.closeAll();
-        server.garbageCollector().dequeue(state);
+        tables.cancelFetches();
         onClose.run();
     }
 
@@ -135,6 +156,18 @@ final class ShardReplica implements StateMachine {
         CopySender sender = senders.find(reply.getCopyId());
         if (sender != null) {
             sender.onReply(reply);
+            retryDelayedWrites();
+        }
+    }
+
+    void onTableRequest(int peer, TableRequest request) {
+        tables.onRequest(peer, request);
+    }
+
+    void onTableReply(int peer, TableReply reply) {
+        receiver.onTableReply(peer, reply);
+        if (preparation != null) {
+            preparation.onTableReply(peer, reply);
         }
     }
 
@@ -144,11 +177,15 @@ final class ShardReplica implements StateMachine {
 
     void onTick(long nowMs) {
         operations.expireWaiting(nowMs);
-        receiver.expireWaiting(nowMs);
+        receiver.onTick(nowMs);
         snapshots.closeIdle(nowMs);
-        server.garbageCollector().enqueue(state);
+        tables.releaseTables();
+        if (preparation != null) {
+            preparation.onTick();
+        }
         if (replica.isLeader()) {
             senders.advanceAll();
+            retryDelayedWrites();
             reporter.onTick(nowMs);
         }
     }
@@ -176,7 +213,7 @@ final class ShardReplica implements StateMachine {
     }
 
     private void actOnAppliedState() {
-        server.copyScheduler().setBytesPerSecond(state.getFence().getServerBytesPerSecond());
+        server.pacer().setRateLimit(state.getFence().getServerBytesPerSecond());
         reporter.requestReport();
         senders.synchronizeWithState();
         operations.retryWaiting();
@@ -189,6 +226,12 @@ final class ShardReplica implements StateMachine {
         senders.closeAll();
         operations.retryWaiting();
         receiver.retryWaiting();
+    }
+
+    private void retryDelayedWrites() {
+        if (senders.takeDelayedWrites()) {
+            operations.retryWaiting();
+        }
     }
 
     private void requestReport() {

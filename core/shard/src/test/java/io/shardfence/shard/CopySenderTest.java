@@ -39,7 +39,7 @@ class CopySenderTest {
     }
 
     private CopySender startSender(MovePhase phase) {
-        ScriptedShard donor = new ScriptedShard(0);
+        ScriptedShard donor = new ScriptedShard(0, server.scheduler);
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, phase));
         CopySender sender = new CopySender(server.context, donor.state, donor.getCopy(1), () -> {});
         server.scheduler.repeat(10, sender::advanceCopy);

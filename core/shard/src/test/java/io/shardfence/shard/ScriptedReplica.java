@@ -12,15 +12,29 @@ final class ScriptedReplica implements Replica {
     final Deque<ReadCallback> reads = new ArrayDeque<>();
     final Deque<Entry> proposals = new ArrayDeque<>();
     boolean leading = true;
+    List<Integer> voters = List.of(1);
+    long durableAppliedIndex;
+    long retainedIndex;
+    boolean rebuildRequested;
     private long appliedIndex;
 
     record Entry(ByteString command, Object context) {}
 
+    /** Applies the proposals until one pauses. */
     void commitProposals(StateMachine machine) {
-        while (!proposals.isEmpty()) {
+        while (!proposals.isEmpty()
+                && machine.prepare(
+                        appliedIndex + 1,
+                        proposals.element().command(),
+                        proposals.element().context())) {
             Entry entry = proposals.remove();
             machine.apply(++appliedIndex, getTerm(), entry.command(), entry.context());
         }
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedIndex;
     }
 
     @Override
@@ -73,7 +87,7 @@ final class ScriptedReplica implements Replica {
 
     @Override
     public List<Integer> getVoters() {
-        return List.of(1);
+        return voters;
     }
 
     @Override
@@ -91,17 +105,17 @@ final class ScriptedReplica implements Replica {
 
     @Override
     public void requestRebuild() {
-        throw new UnsupportedOperationException("a group of one replica has no peer to rebuild from");
+        rebuildRequested = true;
     }
 
     @Override
     public long getDurableAppliedIndex() {
-        return appliedIndex;
+        return durableAppliedIndex;
     }
 
     @Override
     public long getRetainedIndex() {
-        return appliedIndex;
+        return retainedIndex;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.shardfence.shard;
 
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Envelope;
@@ -10,9 +11,9 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.shard.state.GarbageCollector;
-import io.shardfence.shard.state.RowDigestCache;
 import io.shardfence.shard.state.ShardRules;
+import io.shardfence.transfer.Pacer;
+import io.shardfence.transfer.TableTransfers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ final class ScriptedServer {
     private static final long TIMEOUT_MS = 10_000;
 
     final FakeScheduler scheduler = new FakeScheduler(1);
+    final FakeStateStore store = FakeStateStore.createEmpty(scheduler);
     final ServerContext context;
     private final List<Envelope> messages = new ArrayList<>();
 
@@ -37,15 +39,19 @@ final class ScriptedServer {
                 .addShards(shard)
                 .addShards(shard.setId(1))
                 .build();
+        Pacer pacer = new Pacer(env.scheduler());
+        TableTransfers transfers = new TableTransfers(env, store.getTableFiles(), pacer, List::of);
+        pacer.start();
+        transfers.start();
         context = new ServerContext(
                 env,
                 ShardRules.DEFAULT,
-                () -> false,
+                store,
+                transfers,
+                pacer,
                 new ShardDirectory(topology),
-                new RowDigestCache(),
                 new ClientReplies(env),
-                new CopyScheduler(env.scheduler(), ShardRules.DEFAULT.getMaxPageBytes()),
-                new GarbageCollector(scheduler));
+                new CopyScheduler(env.scheduler(), pacer));
     }
 
     /** Sends {@code operation} from {@link #PEER}, which confirms it at once. */

@@ -3,7 +3,6 @@ package io.shardfence.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -25,7 +24,7 @@ class ShardReplicaTest {
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedReplica replica = new ScriptedReplica();
-    private final StateStore store = FakeStateStore.createEmpty(server.scheduler);
+    private final StateStore store = server.store;
     private final ShardReplica shard = new ShardReplica(server.context, 0, store, replica, () -> {});
 
     @BeforeEach
@@ -108,26 +107,6 @@ class ShardReplicaTest {
         assertThat(report.getShardReport().getChunkSizes().getLargestChunksList())
                 .singleElement()
                 .satisfies(size -> assertThat(size.getByteCount()).isGreaterThan(1 << 20));
-    }
-
-    @Test
-    void closedReplicaDeletesNoMoreGarbage() {
-        shard.onDirective(createDirective(2)
-                .addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY))
-                .build());
-        replica.commitProposals(shard);
-        sendOperation(OperationKind.OPERATION_KIND_SET);
-        server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 1_000);
-        // The end of the copy turns the write's change record into garbage.
-        shard.onDirective(createDirective(3).build());
-        replica.commitProposals(shard);
-        shard.onTick(server.scheduler.getNowMs());
-
-        shard.close();
-        long dirtyByteCount = store.getDirtyByteCount();
-        server.scheduler.runFor(1_000);
-
-        assertThat(store.getDirtyByteCount()).isEqualTo(dirtyByteCount);
     }
 
     private static Directive.Builder createDirective(long sequence) {

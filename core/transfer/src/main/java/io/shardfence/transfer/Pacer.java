@@ -93,6 +93,10 @@ public final class Pacer {
         }
     }
 
+    public boolean hasRateLimit() {
+        return rateLimit != Double.POSITIVE_INFINITY;
+    }
+
     /** {@code listener} receives the rate for work that paces itself, such as compaction; unlimited is Long.MAX_VALUE. */
     public void setRateListener(LongConsumer listener) {
         rateListener = listener;

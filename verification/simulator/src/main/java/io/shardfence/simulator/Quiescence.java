@@ -68,7 +68,7 @@ public final class Quiescence {
             if (pendingWork != null) {
                 return Optional.of("has a replica of shard " + view.shard() + " that " + pendingWork);
             }
-            rowCount += simulation.getRecorder().getKeys().countRows(view.state());
+            rowCount += KeySpace.countRows(view.state());
         }
         long storedCount = countStoredKeys(node);
         return isChanging || storedCount == rowCount

@@ -37,45 +37,22 @@ final class BulkLoad {
             insertions.add(new Insertion(extent, address, row.getValue()));
             previous = address;
         }
-        // The snapshots of a rebalanced cluster interleave, so other rows may lie between these.
-        if (overlapsRows(state, insertions)
-                && insertions.stream()
-                        .anyMatch(insertion ->
-                                state.rows.get(insertion.extent().storageId(), insertion.address()) != null)) {
+        if (insertions.stream()
+                .anyMatch(insertion -> state.rows.hasRow(insertion.extent().storageId(), insertion.address()))) {
             return ResultCode.RESULT_CODE_NO_MATCH;
         }
         for (Insertion insertion : insertions) {
-            state.addByteCount(state.rows.replace(
+            state.addByteCount(state.rows.writeRow(
                     insertion.extent().storageId(),
                     insertion.address(),
-                    null,
                     insertion.value().toByteArray()));
             state.env.tracer().onRowChange(state.shard, insertion.address().chunk());
         }
         return ResultCode.RESULT_CODE_OK;
     }
 
-    /** One scan for each extent costs far less than one read for each row. */
-    private static boolean overlapsRows(ShardState state, List<Insertion> insertions) {
-        int start = 0;
-        for (int end = 1; end <= insertions.size(); end++) {
-            Insertion first = insertions.get(start);
-            if (end == insertions.size()
-                    || insertions.get(end).address().chunk() >= first.extent().end()) {
-                if (state.rows.hasRows(
-                        first.extent().storageId(),
-                        first.address(),
-                        insertions.get(end - 1).address())) {
-                    return true;
-                }
-                start = end;
-            }
-        }
-        return false;
-    }
-
     /** Returns no rows if {@code bytes} is malformed. */
-    private static List<Row> decodeRows(ByteString bytes) {
+    static List<Row> decodeRows(ByteString bytes) {
         CodedInputStream input = bytes.newCodedInput();
         input.enableAliasing(true);
         try {
@@ -86,8 +63,6 @@ final class BulkLoad {
     }
 
     private static boolean isAscending(RowAddress first, RowAddress second) {
-        return first.position() == second.position()
-                ? ByteString.unsignedLexicographicalComparator().compare(first.key(), second.key()) < 0
-                : Long.compareUnsigned(first.position(), second.position()) < 0;
+        return RowAddress.isAscending(first.position(), first.key(), second.position(), second.key());
     }
 }

@@ -1,7 +1,9 @@
 package io.shardfence.shard.state;
 
 import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.ShardCheckpoint;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -10,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's copies, by id and by chunk. An applied copy is found by id alone, until its move is closed. */
 public final class Copies {
+    private static final int MAX_DROPPED_COUNT = 1024;
+
     private final Long2ObjectLinkedOpenHashMap<Copy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
     private final TreeMap<Integer, IndexedRange> rangesByStart = new TreeMap<>();
+
+    /** The latest incoming copies that were dropped after they had ingested a table file, oldest first. */
+    private final LongLinkedOpenHashSet droppedIds = new LongLinkedOpenHashSet();
 
     public Collection<Copy> getAll() {
         return Collections.unmodifiableCollection(copiesById.values());
@@ -36,6 +43,23 @@ public final class Copies {
             }
         }
         return limit;
+    }
+
+    /** Returns true only if the copy was dropped, so that none of its rows is ever read. */
+    public boolean hasDroppedTables(long copyId) {
+        return droppedIds.contains(copyId);
+    }
+
+    void recordDroppedTables(long copyId) {
+        droppedIds.add(copyId);
+        if (droppedIds.size() > MAX_DROPPED_COUNT) {
+            droppedIds.removeFirstLong();
+        }
+    }
+
+    void saveCheckpoint(ShardCheckpoint.Builder checkpoint) {
+        copiesById.values().forEach(copy -> checkpoint.addCopies(copy.toStored()));
+        checkpoint.addAllDroppedTableCopies(droppedIds);
     }
 
     void add(Copy copy) {

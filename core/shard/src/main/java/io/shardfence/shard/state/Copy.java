@@ -5,8 +5,10 @@ import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.PrepareMove;
+import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.StoredCopy;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One copy in a shard's replicated state, as its donor or as its recipient. Only this package changes it. */
 public final class Copy {
@@ -23,6 +25,11 @@ public final class Copy {
     long batchCount;
     /** When this replica applied or restored the freeze. It is local, and decides nothing. */
     long freezeTimeMs;
+    /** Local, and only for estimates. */
+    int lastChangeBytes;
+    /** Local: present while this replica sends the copy's changes. */
+    @Nullable
+    RecentChanges recentChanges;
 
     Copy(int shard, StoredCopy stored) {
         directive = stored.getDirective();
@@ -74,8 +81,28 @@ public final class Copy {
         return isFrozen() ? nowMs - freezeTimeMs : 0;
     }
 
+    /** Returns the donor's estimate of the chunks' bytes when the copy began, or the bytes that the recipient has staged. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
     public CopyCursor getCursor() {
         return cursor;
+    }
+
+    /** Returns whether the recipient can never again apply a batch of the scan that begins at {@code from}, if that is known. */
+    public boolean hasScannedPast(@Nullable CopyCursor from) {
+        if (cursor.getScanComplete() || from == null) {
+            return cursor.getScanComplete();
+        }
+        RowCursor row = from.getScanCursor();
+        return cursor.hasScanCursor()
+                && (!from.hasScanCursor()
+                        || RowAddress.isAscending(
+                                row.getPosition(),
+                                row.getKey(),
+                                cursor.getScanCursor().getPosition(),
+                                cursor.getScanCursor().getKey()));
     }
 
     StoredCopy toStored() {

@@ -1,31 +1,45 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.TableFile;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.shard.state.RecentChanges.Change;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Builds the messages of an outgoing copy from the donor's applied state. Any replica could, so a new leader resumes. */
+/**
+ * Builds the messages of an outgoing copy from the donor's applied state. Any replica could, so a new leader resumes.
+ * A batch may carry values that are newer than its cursor says, because a later batch repeats them.
+ */
 public final class CopySource {
     private static final int MAX_CHANGES_PER_BATCH = 4096;
 
-    /** Each costs a seek in every sorted run of the store, on the logic thread. */
-    private static final int MAX_EXTENTS_PER_BATCH = 32;
-
+    /** Each extent costs a seek, so a batch covers one for this many bytes of its limit. */
     private static final int BATCH_BYTES_PER_EXTENT = 1 << 10;
+
+    private static final int MAX_EXTENTS_PER_BATCH = 4096;
 
     private final ShardState state;
     private final Copy copy;
+    private final long minTableCopyBytes;
+    /** Abandons the read of the batch that is being built. */
+    private @Nullable Runnable buildCleanup;
 
-    public CopySource(ShardState state, Copy copy) {
+    public CopySource(ShardState state, Copy copy, long minTableCopyBytes) {
+        this.minTableCopyBytes = minTableCopyBytes;
         this.state = state;
         this.copy = copy;
     }
@@ -37,68 +51,246 @@ public final class CopySource {
 
     /** A replica that has applied fewer changes than the recipient holds is stale, and would send it older values. */
     public boolean isBehind(CopyCursor cursor) {
-        return copy.changeCount < cursor.getChangeCount();
+        return copy.changeCount < Math.max(cursor.getChangeCount(), cursor.getPassChangeCount());
     }
 
-    public CopyBatch buildBatch(CopyCursor from, int maxBytes) {
-        CopyBatch.Builder batch = CopyBatch.newBuilder().setFrom(from);
-        return (from.getScanComplete() ? addChanges(batch, from, maxBytes) : addScannedRows(batch, from, maxBytes))
-                .build();
+    /** Returns whether the batch from {@code cursor} is a table file. The first batch decides for the whole scan. */
+    public boolean needsTable(CopyCursor cursor) {
+        return !cursor.getScanComplete()
+                && (cursor.hasScanCursor() ? cursor.getUsesTables() : copy.byteCount >= minTableCopyBytes);
+    }
+
+    /** Starts or ends the caching of changed keys, and returns the cache. */
+    public @Nullable RecentChanges setCachingChanges(boolean enabled) {
+        if (!enabled) {
+            copy.recentChanges = null;
+        } else if (copy.recentChanges == null) {
+            copy.recentChanges = new RecentChanges(copy.changeCount, state.rules.getMaxRecentChangeCount());
+        }
+        return copy.recentChanges;
+    }
+
+    /** Estimates the bytes of the rows that the scan has passed at {@code cursor}, counting whole chunks. */
+    public long estimateScannedBytes(CopyCursor cursor) {
+        int end = getScannedChunkEnd(cursor);
+        long byteCount = 0;
+        for (ChunkRange range : copy.ranges) {
+            byteCount += state.samples.sumBytes(range.getStart(), Math.min(end, range.getEnd()));
+        }
+        return byteCount;
+    }
+
+    /** Estimates the bytes of the changes that follow {@code cursor}. */
+    public long estimateChangeBytes(CopyCursor cursor) {
+        RecentChanges recent = copy.recentChanges;
+        if (recent != null && cursor.getChangeCount() >= recent.getFirstIndex()) {
+            return recent.getByteCount();
+        }
+        long changeCount = Math.max(0, copy.changeCount - cursor.getChangeCount());
+        return Math.min(copy.byteCount, changeCount * copy.lastChangeBytes);
+    }
+
+    /**
+     * Builds the batch that follows {@code from}, one at a time. The callback may run within the call. Its batch is
+     * null if the disk has no space for a table file.
+     */
+    public void buildBatch(CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onBatch) {
+        Consumer<CopyBatch.@Nullable Builder> onBuilt = batch -> {
+            cancelBuild();
+            onBatch.accept(
+                    batch == null
+                            ? null
+                            : batch.setFrom(from)
+                                    .setChecksum(BatchChecksum.computeChecksum(batch))
+                                    .build());
+        };
+        RecentChanges recent = copy.recentChanges;
+        if (!from.getScanComplete()) {
+            scanRows(from, maxBytes, onBuilt);
+        } else if (recent != null && !from.hasScanCursor() && from.getChangeCount() >= recent.getFirstIndex()) {
+            readRecentChanges(from, recent, maxBytes, onBuilt);
+        } else {
+            scanChangedKeys(from, maxBytes, onBuilt);
+        }
+    }
+
+    /** Abandons the batch that is being built, whose callback then never runs. */
+    public void cancelBuild() {
+        if (buildCleanup != null) {
+            buildCleanup.run();
+            buildCleanup = null;
+        }
+    }
+
+    /** Notes that batches up to {@code cursor} are on their way. If one is lost, the stored changed keys still have it. */
+    public void recordSent(CopyCursor cursor) {
+        if (copy.recentChanges != null) {
+            copy.recentChanges.removeBelow(cursor.getChangeCount());
+        }
     }
 
     public PrepareMove buildPrepare() {
-        PrepareMove.Builder prepare = PrepareMove.newBuilder()
-                .setMoveId(copy.getMoveId())
-                .setFreezePosition(copy.changeCount)
-                .setChecksum(state.computeChecksum(copy));
+        PrepareMove.Builder prepare =
+                PrepareMove.newBuilder().setMoveId(copy.getMoveId()).setFreezePosition(copy.changeCount);
         state.writeRecords.exportRecords(chunk -> copy.equals(state.copies.findByChunk(chunk)), prepare);
         return prepare.build();
     }
 
-    private CopyBatch.Builder addScannedRows(CopyBatch.Builder batch, CopyCursor from, int maxBytes) {
-        int firstChunk = state.getSpace().getChunk(from.getScanCursor().getPosition());
+    private void scanRows(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
         int maxExtentCount = Math.max(1, Math.min(MAX_EXTENTS_PER_BATCH, maxBytes / BATCH_BYTES_PER_EXTENT));
+        List<Extent> extents = listExtents(getScannedChunkEnd(from), maxExtentCount + 1);
+        RowCursor afterExtents = extents.size() > maxExtentCount
+                ? StoreKeys.createCursor(
+                        state.getSpace(), extents.get(maxExtentCount).start())
+                : null;
+        // The scan itself sees every change that precedes its first batch.
+        CopyCursor.Builder to = CopyCursor.newBuilder()
+                .setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount)
+                .setUsesTables(needsTable(from));
+        if (extents.isEmpty() && !to.getUsesTables()) {
+            onBuilt.accept(CopyBatch.newBuilder().setTo(to.setScanComplete(true)));
+            return;
+        }
+        Function<@Nullable RowCursor, CopyBatch.Builder> createBatch = nextRow -> {
+            RowCursor next = nextRow != null ? nextRow : afterExtents;
+            return CopyBatch.newBuilder().setTo(next == null ? to.setScanComplete(true) : to.setScanCursor(next));
+        };
+        RowSnapshot snapshot = state.openSnapshot(extents.subList(0, Math.min(extents.size(), maxExtentCount)));
+        buildCleanup = snapshot::close;
+        if (to.getUsesTables()) {
+            snapshot.exportTable(from.getScanCursor(), getRecipientKeyPrefix(), maxBytes, export -> {
+                byte[] nextKey = export.nextKey();
+                CopyBatch.Builder batch = createBatch.apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
+                onBuilt.accept(export.failed() ? null : addTable(batch, from, export));
+            });
+        } else {
+            snapshot.readPage(
+                    from.getScanCursor(),
+                    Integer.MAX_VALUE,
+                    maxBytes,
+                    page -> onBuilt.accept(createBatch.apply(page.next()).addAllRows(page.rows())));
+        }
+    }
+
+    /** Returns the first occupied extents from {@code firstChunk}: all of them, or at least {@code minCount}. */
+    private List<Extent> listExtents(int firstChunk, int minCount) {
         List<Extent> extents = new ArrayList<>();
         for (ChunkRange range : copy.ranges) {
-            if (range.getEnd() > firstChunk && extents.size() <= maxExtentCount) {
+            if (range.getEnd() > firstChunk && extents.size() < minCount) {
                 extents.addAll(state.getOccupiedExtents(Math.max(firstChunk, range.getStart()), range.getEnd()));
             }
         }
-        int extentCount = Math.min(extents.size(), maxExtentCount);
-        RowPage page =
-                state.readPage(extents.subList(0, extentCount), from.getScanCursor(), Integer.MAX_VALUE, maxBytes);
-        // The scan itself sees every change that precedes its first batch.
-        CopyCursor.Builder to =
-                CopyCursor.newBuilder().setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount);
-        RowCursor next = page.next();
-        if (next == null && extentCount < extents.size()) {
-            next = RowCursor.newBuilder()
-                    .setPosition(state.getSpace()
-                            .getFirstPosition(extents.get(extentCount).start()))
-                    .build();
-        }
-        return batch.addAllRows(page.rows()).setTo(next == null ? to.setScanComplete(true) : to.setScanCursor(next));
+        return extents;
     }
 
-    /** Sends the present value of each changed key. If that is newer than the batch's last change, a later batch repeats it. */
-    private CopyBatch.Builder addChanges(CopyBatch.Builder batch, CopyCursor from, int maxBytes) {
+    private int getScannedChunkEnd(CopyCursor cursor) {
+        return cursor.getScanComplete()
+                ? state.getSpace().chunkCount()
+                : state.getSpace().getChunk(cursor.getScanCursor().getPosition());
+    }
+
+    private byte[] getRecipientKeyPrefix() {
+        byte[] group = RaftHost.getGroupPrefix(copy.directive.getRecipient());
+        byte[] rows = StoreKeys.encodeId(StoreKeys.ROW, state.getStorageId(copy, true));
+        return ByteBuffer.allocate(group.length + rows.length)
+                .put(group)
+                .put(rows)
+                .array();
+    }
+
+    /** The recipient reads no row of a table, so the samples of the chunks that it completes travel with it. */
+    private CopyBatch.Builder addTable(CopyBatch.Builder batch, CopyCursor from, TableExport export) {
+        int start = getScannedChunkEnd(from);
+        int end = getScannedChunkEnd(batch.getTo());
+        for (ChunkRange range : copy.ranges) {
+            state.samples.exportSamples(Math.max(start, range.getStart()), Math.min(end, range.getEnd()), batch);
+        }
+        TableFile table = export.table();
+        return table == null ? batch : batch.setTable(table).setTableRowByteCount(export.rowByteCount());
+    }
+
+    private void readRecentChanges(
+            CopyCursor from, RecentChanges recent, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+        List<Change> changes = recent.getAll().stream()
+                .filter(change -> change.index() >= from.getChangeCount())
+                .limit(MAX_CHANGES_PER_BATCH + 1)
+                .toList();
+        long endIndex = copy.changeCount;
+        readChangedRows(
+                changes,
+                maxBytes,
+                next -> from.toBuilder().setChangeCount(next == null ? endIndex : next.index()),
+                onBuilt);
+    }
+
+    /** One step of a pass over the stored changed keys, which brings the recipient up to the pass's change count. */
+    private void scanChangedKeys(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+        state.env.tracer().hitProbe(ShardProbe.CHANGED_KEYS_SCANNED);
+        long endIndex = from.hasScanCursor() ? from.getPassChangeCount() : copy.changeCount;
+        KeyRange range = ChangedKeys.getRange(copy, from.getScanCursor());
+        StoreSnapshot snapshot = state.store.openSnapshot(range);
+        buildCleanup = snapshot::close;
+        snapshot.readPage(List.of(range), MAX_CHANGES_PER_BATCH, maxBytes, page -> {
+            cancelBuild();
+            List<Change> changes = new ArrayList<>();
+            for (int index = 0; index < page.keys().size(); index++) {
+                Change change = ChangedKeys.decodeChange(
+                        page.keys().get(index), page.values().get(index));
+                if (from.getChangeCount() <= change.index() && change.index() < endIndex) {
+                    changes.add(change);
+                }
+            }
+            readChangedRows(changes, maxBytes, next -> createPassCursor(from, endIndex, next, page.nextKey()), onBuilt);
+        });
+    }
+
+    private static CopyCursor.Builder createPassCursor(
+            CopyCursor from, long endIndex, @Nullable Change next, byte @Nullable [] nextPageKey) {
+        CopyCursor.Builder to = from.toBuilder().setPassChangeCount(endIndex);
+        if (next != null) {
+            return to.setScanCursor(RowCursor.newBuilder()
+                    .setPosition(Positions.hashKey(next.key()))
+                    .setKey(next.key()));
+        }
+        return nextPageKey != null
+                ? to.setScanCursor(StoreKeys.decodeCursor(nextPageKey))
+                : to.clearScanCursor().clearPassChangeCount().setChangeCount(endIndex);
+    }
+
+    /** {@code createCursor} gets the first of {@code changes} that did not fit, or null. */
+    private void readChangedRows(
+            List<Change> changes,
+            int maxBytes,
+            Function<@Nullable Change, CopyCursor.Builder> createCursor,
+            Consumer<CopyBatch.@Nullable Builder> onBuilt) {
         state.env.tracer().hitProbe(ShardProbe.CHANGES_COPIED);
-        Set<ByteString> keys = new LinkedHashSet<>();
-        long changeIndex = from.getChangeCount();
-        long endIndex = Math.min(copy.changeCount, changeIndex + MAX_CHANGES_PER_BATCH);
-        for (int byteCount = 0; changeIndex < endIndex && byteCount < maxBytes; changeIndex++) {
-            ByteString key = UnsafeByteOperations.unsafeWrap(
-                    Objects.requireNonNull(state.store.get(StoreKeys.encodeChange(copy.getId(), changeIndex))));
-            if (keys.add(key)) {
-                byte[] value = state.readRow(RowAddress.locate(key, state.getSpace()));
+        List<RowAddress> rows = new ArrayList<>();
+        for (long byteCount = 0;
+                rows.size() < Math.min(changes.size(), MAX_CHANGES_PER_BATCH) && byteCount < maxBytes; ) {
+            Change change = changes.get(rows.size());
+            rows.add(RowAddress.locate(change.key(), state.getSpace()));
+            byteCount += change.rowBytes();
+        }
+        boolean[] cancelled = {false};
+        buildCleanup = () -> cancelled[0] = true;
+        state.readRows(rows, values -> {
+            if (cancelled[0]) {
+                return;
+            }
+            CopyBatch.Builder batch = CopyBatch.newBuilder();
+            int count = 0;
+            // A row may have grown since its size was recorded.
+            for (long byteCount = 0; count < values.size() && byteCount < maxBytes; count++) {
+                ByteString key = rows.get(count).key();
+                byte[] value = values.get(count);
                 if (value == null) {
                     batch.addDeletedKeys(key);
                 } else {
                     batch.addRows(RowPage.createRow(key, value));
+                    byteCount += value.length;
                 }
-                byteCount += key.size() + (value == null ? 0 : value.length);
             }
-        }
-        return batch.setTo(from.toBuilder().setChangeCount(changeIndex));
+            onBuilt.accept(batch.setTo(createCursor.apply(count < changes.size() ? changes.get(count) : null)));
+        });
     }
 }

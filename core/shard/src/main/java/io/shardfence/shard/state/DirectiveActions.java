@@ -1,6 +1,6 @@
 package io.shardfence.shard.state;
 
-import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 /** The model's ApplyDirective, with ApplyCommit and Freeze: one atomic step that makes the shard match a complete list. */
 public final class DirectiveActions {
     private static final Logger LOG = LoggerFactory.getLogger(DirectiveActions.class);
-    private static final int ESTIMATED_CHANGE_BYTES = 64;
 
     private final ShardState state;
 
@@ -66,14 +65,14 @@ public final class DirectiveActions {
                     listed.getMoveId());
             return;
         }
-        long storageId = copy.outgoing ? 0 : state.rules.getStorageId(copy.getId());
+        long storageId = copy.outgoing ? 0 : state.getStorageId(copy, copy.cursor.getUsesTables());
         for (ChunkRange range : copy.ranges) {
-            long byteCount = state.digests.sumBytes(range.getStart(), range.getEnd());
+            long byteCount = state.samples.sumBytes(range.getStart(), range.getEnd());
             state.addByteCount(copy.outgoing ? -byteCount : byteCount);
             if (copy.outgoing) {
                 state.ownership
                         .getOwnedExtents(range.getStart(), range.getEnd())
-                        .forEach(extent -> discardRows(extent.storageId(), extent.start(), extent.end()));
+                        .forEach(this::discardRows);
             }
             state.ownership.assign(new Extent(
                     range.getStart(), range.getEnd(), listed.getRecipient(), storageId, listed.getMapVersion()));
@@ -109,8 +108,7 @@ public final class DirectiveActions {
             state.env.tracer().hitProbe(ShardProbe.FREEZE_ENDED_BY_ABSENCE);
         }
         if (!copy.outgoing) {
-            long storageId = state.rules.getStorageId(copy.getId());
-            copy.ranges.forEach(range -> discardRows(storageId, range.getStart(), range.getEnd()));
+            discardStagedRows(copy);
         }
         endCopy(copy);
     }
@@ -146,7 +144,7 @@ public final class DirectiveActions {
             return null;
         }
         if (copy.outgoing) {
-            copy.ranges.forEach(range -> copy.byteCount += state.digests.sumBytes(range.getStart(), range.getEnd()));
+            copy.ranges.forEach(range -> copy.byteCount += state.samples.sumBytes(range.getStart(), range.getEnd()));
         }
         state.copies.add(copy);
         return copy;
@@ -162,17 +160,27 @@ public final class DirectiveActions {
 
     private void endCopy(Copy copy) {
         state.copies.releaseChunks(copy);
-        state.garbage.add(
-                StoreKeys.encodeChange(copy.getId(), 0),
-                StoreKeys.encodeChange(copy.getId(), copy.changeCount),
-                copy.changeCount * ESTIMATED_CHANGE_BYTES);
+        state.changedKeys.deleteChanges(copy);
     }
 
-    private void discardRows(long storageId, int start, int end) {
-        state.garbage.add(
-                StoreKeys.encodeRow(storageId, state.getSpace().getFirstPosition(start), ByteString.EMPTY),
-                StoreKeys.encodeRowLimit(storageId, state.getSpace().getLastPosition(end - 1)),
-                state.digests.sumBytes(start, end));
-        state.digests.clear(start, end);
+    private void discardRows(Extent extent) {
+        if (state.samples.mayHaveRows(extent.start(), extent.end())) {
+            KeyRange rows = StoreKeys.encodeRows(extent, state.getSpace());
+            state.store.deleteRange(rows.start(), rows.end());
+            state.samples.clear(extent.start(), extent.end());
+        }
+    }
+
+    private void discardStagedRows(Copy copy) {
+        if (copy.batchCount == 0) {
+            return;
+        }
+        long storageId = state.getStorageId(copy, copy.cursor.getUsesTables());
+        state.store.deleteRange(
+                StoreKeys.encodeId(StoreKeys.ROW, storageId), StoreKeys.encodeId(StoreKeys.ROW, storageId + 1));
+        copy.ranges.forEach(range -> state.samples.clear(range.getStart(), range.getEnd()));
+        if (copy.cursor.getUsesTables()) {
+            state.copies.recordDroppedTables(copy.getId());
+        }
     }
 }

@@ -20,7 +20,7 @@ public final class Ownership {
     Ownership(int shard, KeyValueStore store) {
         this.shard = shard;
         this.store = store;
-        StoreKeys.scanTable(store, StoreKeys.EXTENT, (start, value) -> {
+        StoreKeys.scanIndexedTable(store, StoreKeys.EXTENT, (start, value) -> {
             StoredOwnership stored = Protos.parse(StoredOwnership.parser(), value);
             int end = stored.getChunks().getEnd();
             extents.put(

@@ -20,37 +20,62 @@ public final class RecipientActions {
         this.state = state;
     }
 
-    /** Returns whether every part of {@code request} was accepted. */
-    public boolean applyRequest(CopyRequest request) {
+    /** Returns whether {@code request} would ingest its table file if it were applied now. */
+    public boolean needsTable(CopyRequest request) {
         Copy copy = state.copies.findById(request.getCopyId());
+        return request.getBatch().hasTable()
+                && copy != null
+                && !copy.outgoing
+                && acceptsBatch(copy, request.getBatch());
+    }
+
+    /**
+     * Returns whether every part of {@code request} was accepted. {@code skipsTable} omits the rows of its table file,
+     * for a replica that lacks the file and knows that a later entry drops the copy.
+     */
+    public boolean applyRequest(CopyRequest request, boolean skipsTable) {
+        Copy copy = state.copies.findById(request.getCopyId());
+        state.markCheckpointChanged();
         return copy != null
                 && !copy.outgoing
-                && (!request.hasBatch() || applyBatch(copy, request.getBatch()))
+                && (!request.hasBatch() || applyBatch(copy, request.getBatch(), skipsTable))
                 && (!request.hasPrepare() || applyPrepare(copy, request.getPrepare()));
     }
 
-    private boolean applyBatch(Copy copy, CopyBatch batch) {
-        if (copy.state != CopyState.COPY_STATE_COPYING || !batch.getFrom().equals(copy.cursor)) {
+    private static boolean acceptsBatch(Copy copy, CopyBatch batch) {
+        return copy.state == CopyState.COPY_STATE_COPYING && batch.getFrom().equals(copy.cursor);
+    }
+
+    private boolean applyBatch(Copy copy, CopyBatch batch, boolean skipsTable) {
+        if (!acceptsBatch(copy, batch)) {
             state.env.tracer().hitProbe(ShardProbe.BATCH_REFUSED);
             return false;
         }
+        if (batch.hasChecksum() && batch.getChecksum() != BatchChecksum.computeChecksum(batch)) {
+            copy.state = CopyState.COPY_STATE_MISMATCH;
+            LOG.warn("shard={} copy={} got a batch with a wrong checksum, and will restart", state.shard, copy.getId());
+            return false;
+        }
+        copy.cursor = batch.getTo();
+        copy.batchCount++;
+        if (batch.hasTable() && !skipsTable) {
+            state.env.tracer().hitProbe(ShardProbe.TABLE_INGESTED);
+            state.store.ingestTable(batch.getTable().getId());
+        }
+        copy.byteCount += batch.getTableRowByteCount();
+        batch.getSamplesList().forEach(state.samples::importSample);
         for (Row row : batch.getRowsList()) {
             stageRow(copy, row.getKey(), row.getValue().toByteArray());
         }
         for (ByteString key : batch.getDeletedKeysList()) {
             stageRow(copy, key, null);
         }
-        copy.cursor = batch.getTo();
-        copy.batchCount++;
         return true;
     }
 
     private void stageRow(Copy copy, ByteString key, byte @Nullable [] value) {
-        long storageId = state.rules.getStorageId(copy.getId());
-        RowAddress row = RowAddress.locate(key, state.getSpace());
-        // The scan delivers each key once, so only a change can replace a staged row.
-        byte[] oldValue = copy.cursor.getScanComplete() ? state.rows.get(storageId, row) : null;
-        copy.byteCount += state.rows.replace(storageId, row, oldValue, value);
+        copy.byteCount += state.rows.writeRow(
+                state.getStorageId(copy, copy.cursor.getUsesTables()), RowAddress.locate(key, state.getSpace()), value);
     }
 
     private boolean applyPrepare(Copy copy, PrepareMove prepare) {
@@ -60,19 +85,8 @@ public final class RecipientActions {
             return false;
         }
         if (copy.state == CopyState.COPY_STATE_COPYING) {
-            long checksum = state.computeChecksum(copy);
-            if (checksum == prepare.getChecksum()) {
-                copy.state = CopyState.COPY_STATE_PREPARED;
-                copy.prepare = prepare;
-            } else {
-                copy.state = CopyState.COPY_STATE_MISMATCH;
-                LOG.warn(
-                        "shard={} move={} has checksum {}, but its donor has {}; the copy will restart",
-                        state.shard,
-                        copy.getMoveId(),
-                        checksum,
-                        prepare.getChecksum());
-            }
+            copy.state = CopyState.COPY_STATE_PREPARED;
+            copy.prepare = prepare;
         }
         return copy.state == CopyState.COPY_STATE_PREPARED;
     }

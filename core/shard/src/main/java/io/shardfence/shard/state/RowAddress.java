@@ -10,4 +10,11 @@ public record RowAddress(ByteString key, long position, int chunk) {
         long position = Positions.hashKey(key);
         return new RowAddress(key, position, space.getChunk(position));
     }
+
+    /** Rows are ordered by unsigned position, and then by key. */
+    static boolean isAscending(long firstPosition, ByteString firstKey, long secondPosition, ByteString secondKey) {
+        return firstPosition == secondPosition
+                ? ByteString.unsignedLexicographicalComparator().compare(firstKey, secondKey) < 0
+                : Long.compareUnsigned(firstPosition, secondPosition) < 0;
+    }
 }

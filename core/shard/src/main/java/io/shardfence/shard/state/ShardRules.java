@@ -37,9 +37,29 @@ public class ShardRules {
         return copyId;
     }
 
+    /** Returns whether enough voters hold a table file for the log to name it. */
+    public boolean isTableQuorum(long holderCount, int voterCount) {
+        return holderCount > voterCount / 2;
+    }
+
     /** Returns how many client sessions keep their write records. A retry from an evicted one gets UNKNOWN. */
     public int getMaxSessionCount() {
         return 4096;
+    }
+
+    /** Returns the size from which a copy travels as table files. A smaller one is faster in the log. */
+    public long getMinTableCopyBytes() {
+        return 1 << 20;
+    }
+
+    /** Returns the size of the rows at which a copy's table file ends. */
+    public int getMaxTableBytes() {
+        return 16 << 20;
+    }
+
+    /** Returns how many changed keys of a copy its sender keeps in memory. */
+    public int getMaxRecentChangeCount() {
+        return 8192;
     }
 
     /** Returns the size at which a batch of a copy or a page of a snapshot ends. */

@@ -3,17 +3,17 @@ package io.shardfence.shard.state;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
-import io.shardfence.protocol.env.StoreSnapshot;
-import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
-import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredCopy;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +26,20 @@ public final class ShardState {
     final ShardRules rules;
     final Environment env;
     final Ownership ownership;
-    final ChunkDigests digests;
+    final ChunkSamples samples;
+    final PrefetchedValues prefetched = new PrefetchedValues();
     final RowStore rows;
     final Copies copies = new Copies();
+    final ChangedKeys changedKeys;
     final WriteRecords writeRecords;
-    final Garbage garbage;
     long mapVersion;
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
+    private boolean checkpointChanged;
+    private long savedEvictionBound;
 
-    public ShardState(int shard, KeyValueStore store, RowDigestCache digestCache, ShardRules rules, Environment env) {
+    public ShardState(int shard, KeyValueStore store, ShardRules rules, Environment env) {
         this.shard = shard;
         this.store = store;
         this.rules = rules;
@@ -45,14 +48,18 @@ public final class ShardState {
         ShardCheckpoint checkpoint =
                 stored == null ? ShardCheckpoint.getDefaultInstance() : Protos.parse(ShardCheckpoint.parser(), stored);
         ownership = new Ownership(shard, store);
-        digests = new ChunkDigests(store);
-        rows = new RowStore(store, digests, digestCache);
-        writeRecords = new WriteRecords(store, checkpoint, rules.getMaxSessionCount());
-        garbage = new Garbage(store, checkpoint);
-        byteCount = checkpoint.getByteCount();
+        samples = new ChunkSamples(store);
+        rows = new RowStore(store, samples, prefetched);
+        changedKeys = new ChangedKeys(store);
+        savedEvictionBound = checkpoint.getEvictionBound();
+        writeRecords = new WriteRecords(store, prefetched, savedEvictionBound, rules.getMaxSessionCount());
+        for (Extent extent : ownership.getOwnedExtents(0, Integer.MAX_VALUE)) {
+            byteCount += samples.sumBytes(extent.start(), extent.end());
+        }
         mapVersion = checkpoint.getMapVersion();
         fence = checkpoint.getFence();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
+        checkpoint.getDroppedTableCopiesList().forEach(copies::recordDroppedTables);
         for (StoredCopy storedCopy : checkpoint.getCopiesList()) {
             Copy copy = new Copy(shard, storedCopy);
             copy.state = rules.restoreCopyState(copy.state);
@@ -61,16 +68,20 @@ public final class ShardState {
         }
     }
 
-    public void saveCheckpoint() {
-        ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder()
-                .setFence(fence)
-                .setByteCount(getByteCount())
-                .setMapVersion(mapVersion);
-        copies.getAll().forEach(copy -> checkpoint.addCopies(copy.toStored()));
-        writeRecords.saveCheckpoint(checkpoint);
-        garbage.saveCheckpoint(checkpoint);
-        digests.saveCheckpoint();
-        store.put(StoreKeys.CHECKPOINT, checkpoint.build().toByteArray());
+    /** Writes what has changed in memory since the last call. */
+    public void saveChanges() {
+        writeRecords.saveChanges();
+        samples.saveChanges();
+        if (checkpointChanged || savedEvictionBound != writeRecords.getEvictionBound()) {
+            checkpointChanged = false;
+            savedEvictionBound = writeRecords.getEvictionBound();
+            ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder()
+                    .setFence(fence)
+                    .setMapVersion(mapVersion)
+                    .setEvictionBound(savedEvictionBound);
+            copies.saveCheckpoint(checkpoint);
+            store.put(StoreKeys.CHECKPOINT, checkpoint.build().toByteArray());
+        }
     }
 
     public int getShard() {
@@ -99,17 +110,12 @@ public final class ShardState {
         return copies;
     }
 
-    public ChunkDigests getDigests() {
-        return digests;
+    public ChunkSamples getSamples() {
+        return samples;
     }
 
+    /** Returns the bytes of the owned rows, which is exact for small chunks and otherwise an estimate. */
     public long getByteCount() {
-        digests.awaitPendingChanges(0, Integer.MAX_VALUE);
-        return byteCount;
-    }
-
-    /** As {@link #getByteCount}, but it omits the last few milliseconds of writes instead of waiting for the store. */
-    public long estimateByteCount() {
         return byteCount;
     }
 
@@ -131,25 +137,43 @@ public final class ShardState {
         return ownership.findOwnedExtent(chunk) != null ? Access.SERVE : Access.REDIRECT;
     }
 
-    /** Returns the value of a row in an owned chunk, or null if there is no such row. */
-    public byte @Nullable [] readRow(RowAddress row) {
-        return rows.get(
-                Objects.requireNonNull(ownership.findOwnedExtent(row.chunk())).storageId(), row);
+    /**
+     * Reads rows of owned chunks, each as of some moment until the callback, which may run within the call. Null means
+     * no row, provided that the chunk has not left in the meantime.
+     */
+    public void readRows(List<RowAddress> addresses, Consumer<List<byte @Nullable []>> onValues) {
+        store.read(
+                addresses.stream()
+                        .map(row -> StoreKeys.encodeRow(getStorageId(row), row))
+                        .toList(),
+                onValues);
+    }
+
+    /** Returns the storage id of a row in an owned chunk, which changes whenever the chunk leaves and comes back. */
+    public long getStorageId(RowAddress row) {
+        return Objects.requireNonNull(ownership.findOwnedExtent(row.chunk())).storageId();
+    }
+
+    /** Visits the owned rows of the chunks from {@code start} to {@code end}, waiting for the disk. For verification. */
+    public void scanRowsBlocking(int start, int end, Consumer<Row> visitor) {
+        for (Extent extent : ownership.getOwnedExtents(start, end)) {
+            KeyRange range = StoreKeys.encodeRows(extent, space);
+            store.scan(range.start(), range.end(), (key, value) -> {
+                visitor.accept(RowPage.createRow(StoreKeys.decodeKey(key), value));
+                return true;
+            });
+        }
     }
 
     /** Returns the owned extents between {@code start} and {@code end} that contain any row. */
     public List<Extent> getOccupiedExtents(int start, int end) {
         List<Extent> extents = ownership.getOwnedExtents(start, end);
-        extents.removeIf(extent -> !digests.mayHaveRows(extent.start(), extent.end()));
+        extents.removeIf(extent -> !samples.mayHaveRows(extent.start(), extent.end()));
         return extents;
     }
 
-    public RowPage readPage(List<Extent> extents, RowCursor from, int maxRowCount, int maxBytes) {
-        return RowPage.read(store, space, extents, from, maxRowCount, maxBytes);
-    }
-
-    public StoreSnapshot openSnapshot() {
-        return store.openSnapshot();
+    public RowSnapshot openSnapshot(List<Extent> extents) {
+        return new RowSnapshot(store, space, extents);
     }
 
     /** Returns the copy's line in a report. In states FROZEN, PREPARED and APPLIED that is a receipt. */
@@ -161,19 +185,22 @@ public final class ShardState {
                 .setByteCount(copy.byteCount)
                 .setBatchCount(copy.batchCount);
         if (copy.isFrozen()) {
-            report.setFreezePosition(copy.changeCount).setChecksum(computeChecksum(copy));
+            report.setFreezePosition(copy.changeCount);
         } else if (copy.state == CopyState.COPY_STATE_PREPARED) {
-            report.setFreezePosition(copy.cursor.getChangeCount()).setChecksum(computeChecksum(copy));
+            report.setFreezePosition(copy.cursor.getChangeCount());
         }
         return report;
     }
 
-    long computeChecksum(Copy copy) {
-        long checksum = 0;
-        for (ChunkRange range : copy.ranges) {
-            checksum += digests.sumChecksums(range.getStart(), range.getEnd());
-        }
-        return checksum;
+    /** Returns the storage id under which the recipient stages {@code copy}. */
+    long getStorageId(Copy copy, boolean usesTables) {
+        long storageId = rules.getStorageId(copy.getId());
+        return usesTables ? StoreKeys.getPartitionedStorageId(storageId) : storageId;
+    }
+
+    /** Notes a change of the fence, the map version or a copy. */
+    void markCheckpointChanged() {
+        checkpointChanged = true;
     }
 
     void addByteCount(long byteChange) {
@@ -181,6 +208,7 @@ public final class ShardState {
     }
 
     void raiseFence(Directive directive) {
+        markCheckpointChanged();
         fence = directive.toBuilder().clearCopies().build();
         space = new ChunkSpace(directive.getChunkCount());
     }

@@ -2,36 +2,80 @@ package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreReader;
+import io.shardfence.protocol.wire.RowCursor;
 import java.nio.ByteBuffer;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    static final byte[] CHECKPOINT = {'m'};
-    static final byte EXTENT = 'o';
-    static final byte DIGEST_PAGE = 'd';
+    /** Precedes the next five tables. The store splits its files by a key's first five bytes here, so they share those. */
+    private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
-    private static final byte ROW = 'r';
-    private static final byte CHANGE = 'c';
-    private static final byte SESSION = 's';
-    private static final int ROW_POSITION_OFFSET = 1 + Long.BYTES;
-    private static final int ROW_PREFIX_BYTES = ROW_POSITION_OFFSET + Long.BYTES;
+    static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
+    static final byte EXTENT = 'o';
+    static final byte SAMPLE = 'z';
+    static final byte SESSION = 'w';
+    static final byte SESSION_FLOOR = 's';
+
+    /** Keyed by storage id, position and key. */
+    static final byte ROW = 'r';
+    /** Keyed as rows are, with a copy id in place of the storage id. */
+    static final byte CHANGED_KEY = 'k';
+
+    /** The table and the storage id or copy id. */
+    static final int ID_PREFIX_BYTES = 1 + Long.BYTES;
+
+    private static final int ROW_PREFIX_BYTES = ID_PREFIX_BYTES + Long.BYTES;
 
     private StoreKeys() {}
 
-    static byte[] encodeRow(long storageId, long position, ByteString key) {
+    /**
+     * Returns a storage id whose first four bytes differ from those of its neighbours. The store begins a new table file
+     * where they change, so the rows of such an id are deleted by unlinking files.
+     */
+    static long getPartitionedStorageId(long storageId) {
+        return Long.MIN_VALUE | (storageId & Integer.MAX_VALUE) << Integer.SIZE | storageId >>> (Integer.SIZE - 1);
+    }
+
+    static byte[] encodeRow(long storageId, RowAddress row) {
+        return encodeKey(ROW, storageId, row.position(), row.key());
+    }
+
+    static byte[] encodeKey(byte table, long id, long position, ByteString key) {
         ByteBuffer buffer = ByteBuffer.allocate(ROW_PREFIX_BYTES + key.size());
-        key.copyTo(buffer.put(ROW).putLong(storageId).putLong(position));
+        key.copyTo(buffer.put(table).putLong(id).putLong(position));
         return buffer.array();
     }
 
-    /** Returns the lowest key above all rows at {@code lastPosition}. */
-    static byte[] encodeRowLimit(long storageId, long lastPosition) {
-        return encodeRow(lastPosition == -1 ? storageId + 1 : storageId, lastPosition + 1, ByteString.EMPTY);
+    static byte[] encodeId(byte table, long id) {
+        return ByteBuffer.allocate(ID_PREFIX_BYTES).put(table).putLong(id).array();
     }
 
-    static long decodePosition(byte[] rowKey) {
-        return ByteBuffer.wrap(rowKey).getLong(ROW_POSITION_OFFSET);
+    /** Returns the keys of {@code id} from {@code from} through all those at {@code lastPosition}. */
+    static KeyRange encodeRange(byte table, long id, RowCursor from, long lastPosition) {
+        return new KeyRange(
+                encodeKey(table, id, from.getPosition(), from.getKey()),
+                lastPosition == -1
+                        ? encodeId(table, id + 1)
+                        : encodeKey(table, id, lastPosition + 1, ByteString.EMPTY));
+    }
+
+    static KeyRange encodeRows(Extent extent, ChunkSpace space) {
+        return encodeRange(
+                ROW, extent.storageId(), createCursor(space, extent.start()), space.getLastPosition(extent.end() - 1));
+    }
+
+    static RowCursor createCursor(ChunkSpace space, int chunk) {
+        return RowCursor.newBuilder().setPosition(space.getFirstPosition(chunk)).build();
+    }
+
+    static RowCursor decodeCursor(byte[] rowKey) {
+        return RowCursor.newBuilder()
+                .setPosition(ByteBuffer.wrap(rowKey).getLong(ID_PREFIX_BYTES))
+                .setKey(decodeKey(rowKey))
+                .build();
     }
 
     static ByteString decodeKey(byte[] rowKey) {
@@ -42,27 +86,32 @@ final class StoreKeys {
         return rowKey.length - ROW_PREFIX_BYTES;
     }
 
-    static byte[] encodeChange(long copyId, long changeIndex) {
-        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
-                .put(CHANGE)
-                .putLong(copyId)
-                .putLong(changeIndex)
-                .array();
-    }
-
-    static byte[] encodeSession(long session) {
-        return ByteBuffer.allocate(1 + Long.BYTES).put(SESSION).putLong(session).array();
-    }
-
     static byte[] encodeIndex(byte table, int index) {
-        return ByteBuffer.allocate(1 + Integer.BYTES).put(table).putInt(index).array();
+        return allocateMetadataKey(table, Integer.BYTES).putInt(index).array();
     }
 
-    static void scanTable(StoreReader store, byte table, IndexedVisitor visitor) {
-        store.scan(new byte[] {table}, new byte[] {(byte) (table + 1)}, (key, value) -> {
-            visitor.visit(ByteBuffer.wrap(key).getInt(1), value);
+    static byte[] encodeSession(byte table, long session) {
+        return allocateMetadataKey(table, Long.BYTES).putLong(session).array();
+    }
+
+    static void scanTable(StoreReader store, byte table, StoreReader.Visitor visitor) {
+        store.scan(
+                allocateMetadataKey(table, 0).array(),
+                allocateMetadataKey((byte) (table + 1), 0).array(),
+                visitor);
+    }
+
+    static void scanIndexedTable(StoreReader store, byte table, IndexedVisitor visitor) {
+        scanTable(store, table, (key, value) -> {
+            visitor.visit(ByteBuffer.wrap(key).getInt(METADATA_PREFIX.length + 1), value);
             return true;
         });
+    }
+
+    private static ByteBuffer allocateMetadataKey(byte table, int suffixBytes) {
+        return ByteBuffer.allocate(METADATA_PREFIX.length + 1 + suffixBytes)
+                .put(METADATA_PREFIX)
+                .put(table);
     }
 
     interface IndexedVisitor {

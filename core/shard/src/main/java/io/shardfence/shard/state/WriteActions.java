@@ -46,33 +46,25 @@ public final class WriteActions {
     }
 
     private ResultCode changeRow(Operation write, RowAddress row, Extent extent, @Nullable Copy copy) {
-        if (write.getKind() == OperationKind.OPERATION_KIND_SET) {
-            state.rows.overwrite(extent.storageId(), row, write.getValue().toByteArray(), state::addByteCount);
-        } else if (!changeRowIfMatching(write, row, extent)) {
+        boolean matches = switch (write.getKind()) {
+            case OPERATION_KIND_SET -> true;
+            case OPERATION_KIND_SET_IF_ABSENT -> !state.rows.hasRow(extent.storageId(), row);
+            case OPERATION_KIND_SET_IF_PRESENT, OPERATION_KIND_DELETE -> state.rows.hasRow(extent.storageId(), row);
+            default -> throw new IllegalStateException("the log holds a write of kind " + write.getKind());
+        };
+        if (!matches) {
             return ResultCode.RESULT_CODE_NO_MATCH;
         }
+        byte[] value = write.getKind() == OperationKind.OPERATION_KIND_DELETE
+                ? null
+                : write.getValue().toByteArray();
+        state.addByteCount(state.rows.writeRow(extent.storageId(), row, value));
         if (copy != null) {
-            state.store.put(
-                    StoreKeys.encodeChange(copy.getId(), copy.changeCount++),
-                    row.key().toByteArray());
+            copy.lastChangeBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
+            state.changedKeys.recordChange(copy, row, copy.changeCount++, copy.lastChangeBytes);
+            state.markCheckpointChanged();
         }
         state.env.tracer().onRowChange(state.shard, row.chunk());
         return ResultCode.RESULT_CODE_OK;
-    }
-
-    private boolean changeRowIfMatching(Operation write, RowAddress row, Extent extent) {
-        byte[] oldValue = state.rows.get(extent.storageId(), row);
-        boolean matches = switch (write.getKind()) {
-            case OPERATION_KIND_SET_IF_ABSENT -> oldValue == null;
-            case OPERATION_KIND_SET_IF_PRESENT, OPERATION_KIND_DELETE -> oldValue != null;
-            default -> throw new IllegalStateException("the log holds a write of kind " + write.getKind());
-        };
-        if (matches) {
-            byte[] newValue = write.getKind() == OperationKind.OPERATION_KIND_DELETE
-                    ? null
-                    : write.getValue().toByteArray();
-            state.addByteCount(state.rows.replace(extent.storageId(), row, oldValue, newValue));
-        }
-        return matches;
     }
 }

@@ -1,15 +1,19 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ResultCode;
-import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredSession;
 import io.shardfence.protocol.wire.WriteRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,18 +23,55 @@ final class WriteRecords {
     private static final int MAX_RECORD_COUNT = 1 << 17;
 
     private final KeyValueStore store;
+    private final PrefetchedValues prefetched;
     private final int maxSessionCount;
+    /** Least recently used first. */
     private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final LongLinkedOpenHashSet dirtySessions = new LongLinkedOpenHashSet();
     private int recordCount;
     private long evictionBound;
+    private long useCount;
+    /** Whether the store may hold the floor of an evicted session. */
+    private boolean hasStoredFloors;
 
-    WriteRecords(KeyValueStore store, ShardCheckpoint checkpoint, int maxSessionCount) {
+    WriteRecords(KeyValueStore store, PrefetchedValues prefetched, long evictionBound, int maxSessionCount) {
         this.store = store;
+        this.prefetched = prefetched;
         this.maxSessionCount = maxSessionCount;
-        this.evictionBound = checkpoint.getEvictionBound();
-        for (StoredSession stored : checkpoint.getSessionsList()) {
-            sessions.put(stored.getSession(), new Session(stored.getSequenceFloor()));
-            stored.getWriteRecordsList().forEach(this::insertRecord);
+        this.evictionBound = evictionBound;
+        List<StoredSession> storedSessions = new ArrayList<>();
+        StoreKeys.scanTable(
+                store,
+                StoreKeys.SESSION,
+                (key, value) -> storedSessions.add(Protos.parse(StoredSession.parser(), value)));
+        storedSessions.sort(Comparator.comparingLong(StoredSession::getLastUse));
+        for (StoredSession stored : storedSessions) {
+            Session session = new Session(stored.getSequenceFloor());
+            sessions.put(stored.getSession(), session);
+            stored.getWriteRecordsList().forEach(record -> insertRecord(session, record));
+            useCount = stored.getLastUse();
+            session.lastUse = useCount;
+        }
+        StoreKeys.scanTable(store, StoreKeys.SESSION_FLOOR, (key, value) -> {
+            hasStoredFloors = true;
+            return false;
+        });
+    }
+
+    long getEvictionBound() {
+        return evictionBound;
+    }
+
+    /** Adds to {@code keys} what the next use of a session needs from the store. */
+    void collectRead(long sessionId, List<byte[]> keys) {
+        if (!sessions.containsKey(sessionId)) {
+            byte[] key = StoreKeys.encodeSession(StoreKeys.SESSION_FLOOR, sessionId);
+            if (hasStoredFloors) {
+                keys.add(key);
+            } else {
+                prefetched.putValue(key, null);
+            }
         }
     }
 
@@ -98,24 +139,42 @@ final class WriteRecords {
                 evictionBound = Math.max(evictionBound, record.getFirstMapVersion() + 1);
             }
             recordCount -= session.records.size();
-            store.put(
-                    StoreKeys.encodeSession(sessionId),
-                    ByteBuffer.allocate(Long.BYTES).putLong(session.floor).array());
+            dirtySessions.add(sessionId);
+            byte[] key = StoreKeys.encodeSession(StoreKeys.SESSION_FLOOR, sessionId);
+            byte[] floor =
+                    ByteBuffer.allocate(Long.BYTES).putLong(session.floor).array();
+            store.put(key, floor);
+            prefetched.putValue(key, floor);
+            hasStoredFloors = true;
         }
     }
 
-    void saveCheckpoint(ShardCheckpoint.Builder checkpoint) {
-        checkpoint.setEvictionBound(evictionBound);
-        for (var entry : sessions.long2ObjectEntrySet()) {
-            checkpoint.addSessions(StoredSession.newBuilder()
-                    .setSession(entry.getLongKey())
-                    .setSequenceFloor(entry.getValue().floor)
-                    .addAllWriteRecords(entry.getValue().records.values()));
+    void saveChanges() {
+        while (!dirtySessions.isEmpty()) {
+            long sessionId = dirtySessions.removeFirstLong();
+            Session session = sessions.get(sessionId);
+            byte[] key = StoreKeys.encodeSession(StoreKeys.SESSION, sessionId);
+            if (session == null) {
+                store.delete(key);
+            } else {
+                store.put(
+                        key,
+                        StoredSession.newBuilder()
+                                .setSession(sessionId)
+                                .setSequenceFloor(session.floor)
+                                .setLastUse(session.lastUse)
+                                .addAllWriteRecords(session.records.values())
+                                .build()
+                                .toByteArray());
+            }
         }
     }
 
     private void insertRecord(WriteRecord record) {
-        Session session = loadSession(record.getSession());
+        insertRecord(loadSession(record.getSession()), record);
+    }
+
+    private void insertRecord(Session session, WriteRecord record) {
         if (session.records.put(record.getSequence(), record) == null) {
             recordCount++;
         }
@@ -127,11 +186,13 @@ final class WriteRecords {
     private Session loadSession(long sessionId) {
         Session session = sessions.getAndMoveToLast(sessionId);
         if (session == null) {
-            byte[] evictedFloor = store.get(StoreKeys.encodeSession(sessionId));
+            byte[] evictedFloor = prefetched.getValue(StoreKeys.encodeSession(StoreKeys.SESSION_FLOOR, sessionId));
             session = new Session(
                     evictedFloor == null ? 0 : ByteBuffer.wrap(evictedFloor).getLong());
             sessions.put(sessionId, session);
         }
+        session.lastUse = ++useCount;
+        dirtySessions.add(sessionId);
         return session;
     }
 
@@ -141,6 +202,7 @@ final class WriteRecords {
         private final Long2LongOpenHashMap chainEnds = new Long2LongOpenHashMap(0);
 
         private long floor;
+        private long lastUse;
 
         Session(long floor) {
             this.floor = floor;

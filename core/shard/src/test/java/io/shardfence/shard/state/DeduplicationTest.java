@@ -9,7 +9,7 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ResultCode;
-import io.shardfence.protocol.wire.ShardCheckpoint;
+import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -146,9 +146,8 @@ class DeduplicationTest {
 
     @Test
     void importOfALowerEvictionBoundKeepsTheHigherOne() {
-        ShardCheckpoint stored =
-                ShardCheckpoint.newBuilder().setEvictionBound(6).build();
-        WriteRecords records = new WriteRecords(recipient.state.store, stored, 2);
+        WriteRecords records = new WriteRecords(recipient.state.store, new PrefetchedValues(), 6, 2);
+        records.collectRead(first.getSession(), new ArrayList<>());
 
         records.importRecords(PrepareMove.newBuilder().setEvictionBound(1).build());
 

@@ -38,7 +38,7 @@ class MoveTest {
     @Test
     void copyCarriesChangesAndDeletesAcrossRestarts() {
         directBoth(1, MOVE_PHASE_COPY);
-        recipient.applyBatch(1, donor.createSource(1).buildBatch(CopyCursor.getDefaultInstance(), 100));
+        recipient.applyBatch(1, donor.buildBatch(1, CopyCursor.getDefaultInstance(), 100));
         for (int index = 0; index < 10; index++) {
             Operation.Builder write = createWrite(10 + index, "key" + index, "new");
             donor.writeRow(index % 2 == 0 ? write : write.setKind(OperationKind.OPERATION_KIND_DELETE));
@@ -65,7 +65,7 @@ class MoveTest {
         }
         directBoth(1, MOVE_PHASE_COPY);
 
-        CopyBatch batch = donor.createSource(1).buildBatch(CopyCursor.getDefaultInstance(), 1 << 10);
+        CopyBatch batch = donor.buildBatch(1, CopyCursor.getDefaultInstance(), 1 << 10);
         recipient.applyBatch(1, batch);
         donor.moveAllTo(recipient, 1);
 
@@ -77,9 +77,8 @@ class MoveTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void freezeAndCheckpointIncludeAnOverwriteWhoseOldValueIsUnread(boolean restart) {
+    void sizesFollowAnOverwrite(boolean restart) {
         directBoth(1, MOVE_PHASE_COPY);
-        // Empties the digest cache.
         donor.restoreFromCheckpoint();
         long byteCount = donor.state.getByteCount();
         donor.writeRow(createWrite(10, "key0", "longer"));
@@ -90,7 +89,58 @@ class MoveTest {
         donor.moveAllTo(recipient, 1);
 
         assertThat(recipient.state.getByteCount()).isEqualTo(byteCount + "longer".length() - "old".length());
-        assertThat(donor.state.estimateByteCount()).isZero();
+        assertThat(donor.state.getByteCount()).isZero();
+        assertThat(donor.state.samples.mayHaveRows(0, ScriptedShard.CHUNK_COUNT))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchingUpSendsEachChangedKeyOnce(boolean cachesChanges) {
+        directBoth(1, MOVE_PHASE_COPY);
+        recipient.catchUp(1, donor);
+        donor.createSource(1).setCachingChanges(cachesChanges);
+        for (int index = 0; index < 1_000; index++) {
+            donor.writeRow(createWrite(10 + index, "key" + index % 5, "value" + index));
+        }
+
+        CopyBatch batch = donor.buildBatch(1, recipient.getCopy(1).getCursor(), 1 << 20);
+
+        assertThat(batch.getRowsList())
+                .extracting(row -> row.getValue().toStringUtf8())
+                .containsExactlyInAnyOrder("value995", "value996", "value997", "value998", "value999");
+        assertThat(donor.createSource(1).isComplete(batch.getTo())).isTrue();
+        assertThat(donor.countStoredRows()).isEqualTo(10 + 5);
+    }
+
+    @Test
+    void keyThatChangesBehindAPassIsSentByTheNext() {
+        directBoth(1, MOVE_PHASE_COPY);
+        recipient.catchUp(1, donor);
+        for (int index = 0; index < 10; index++) {
+            donor.writeRow(createWrite(10 + index, "key" + index, "first"));
+        }
+        CopyBatch first = donor.buildBatch(1, recipient.getCopy(1).getCursor(), 1);
+        recipient.applyBatch(1, first);
+        String key = first.getRows(0).getKey().toStringUtf8();
+
+        donor.writeRow(createWrite(20, key, "second"));
+        donor.moveAllTo(recipient, 1);
+
+        assertThat(first.getTo().getPassChangeCount()).isEqualTo(10);
+        assertThat(recipient.readRow(key)).isEqualTo("second");
+    }
+
+    @Test
+    void donorBehindAPassIsStale() {
+        directBoth(1, MOVE_PHASE_COPY);
+
+        assertThat(donor.createSource(1)
+                        .isBehind(CopyCursor.newBuilder()
+                                .setScanComplete(true)
+                                .setPassChangeCount(1)
+                                .build()))
+                .isTrue();
     }
 
     @Test
@@ -111,8 +161,8 @@ class MoveTest {
     @Test
     void batchesMustBeGaplessAndAreRefusedWhilePrepared() {
         directBoth(1, MOVE_PHASE_FREEZE);
-        CopyBatch first = donor.createSource(1).buildBatch(CopyCursor.getDefaultInstance(), 1);
-        assertThat(recipient.applyBatch(1, donor.createSource(1).buildBatch(first.getTo(), 1)))
+        CopyBatch first = donor.buildBatch(1, CopyCursor.getDefaultInstance(), 1);
+        assertThat(recipient.applyBatch(1, donor.buildBatch(1, first.getTo(), 1)))
                 .isFalse();
         assertThat(recipient.applyBatch(1, first)).isTrue();
         assertThat(recipient.applyBatch(1, first)).isFalse();
@@ -124,7 +174,7 @@ class MoveTest {
 
         donor.applyDirective(createCopy(1, 0, 1, 2, MOVE_PHASE_COPY));
         donor.writeRow(createWrite(20, "key0", "new"));
-        CopyBatch change = donor.createSource(1).buildBatch(recipient.getCopy(1).getCursor(), 1);
+        CopyBatch change = donor.buildBatch(1, recipient.getCopy(1).getCursor(), 1);
 
         assertThat(recipient.applyBatch(1, change)).isFalse();
         recipient.applyDirective(createCopy(1, 0, 1, 2, MOVE_PHASE_COPY));
@@ -149,8 +199,7 @@ class MoveTest {
     @Test
     void alteredRowIsAMismatchThatNoLaterMoveClears() {
         directBoth(1, MOVE_PHASE_FREEZE);
-        CopyBatch.Builder batch =
-                donor.createSource(1).buildBatch(CopyCursor.getDefaultInstance(), 1 << 20).toBuilder();
+        CopyBatch.Builder batch = donor.buildBatch(1, CopyCursor.getDefaultInstance(), 1 << 20).toBuilder();
         batch.getRowsBuilder(3).setValue(ByteString.copyFromUtf8("bad"));
         recipient.applyBatch(1, batch.build());
 
@@ -200,33 +249,6 @@ class MoveTest {
         assertThat(recipient.state.getAccess(0)).isEqualTo(Access.WAIT);
     }
 
-    /** A follower builds no report, so nothing before the commit waits for the store. */
-    @Test
-    void commitOnAFollowerIncludesAnOverwriteWhoseOldValueIsUnread() {
-        directBoth(1, MOVE_PHASE_COPY);
-        donor.restoreFromCheckpoint();
-        donor.writeRow(createWrite(10, "key0", "longer"));
-
-        donor.applyDirective(createCopy(1, 0, 1, 1, MOVE_PHASE_FREEZE));
-        donor.applyDirective(createCopy(1, 0, 1, 1, MOVE_PHASE_COMMITTED));
-
-        assertThat(donor.state.getByteCount()).isZero();
-        assertThat(donor.state.digests.mayHaveRows(0, ScriptedShard.CHUNK_COUNT))
-                .isFalse();
-    }
-
-    @Test
-    void chunkMayHaveRowsUntilItsLastPendingChangeEnds() {
-        ChunkDigests digests = recipient.state.digests;
-        digests.beginPendingChange(0);
-        digests.beginPendingChange(0);
-
-        digests.endPendingChange(0);
-        assertThat(digests.mayHaveRows(0, 1)).isTrue();
-        digests.endPendingChange(0);
-        assertThat(digests.mayHaveRows(0, 1)).isFalse();
-    }
-
     @Test
     void scanContinuesAtTheStartOfTheNextRangeAfterTheExtentLimit() {
         for (int index = 10; index < 30; index++) {
@@ -240,8 +262,7 @@ class MoveTest {
         recipient.applyDirective(copy);
 
         for (int count = 0; count < 2; count++) {
-            recipient.applyBatch(
-                    1, donor.createSource(1).buildBatch(recipient.getCopy(1).getCursor(), 1 << 10));
+            recipient.applyBatch(1, donor.buildBatch(1, recipient.getCopy(1).getCursor(), 1 << 10));
         }
 
         assertThat(recipient.getCopy(1).getCursor().getScanComplete()).isTrue();
@@ -250,7 +271,7 @@ class MoveTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 100_000})
-    void garbageOfAnySizeIsDeletedAfterARestart(int valueLength) {
+    void movedRowsOfAnySizeStayDeletedAfterARestart(int valueLength) {
         donor.writeRow(createWrite(10, "key0", "v".repeat(valueLength)));
         donor.moveAllTo(recipient, 1);
 

@@ -8,18 +8,20 @@ import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.Environment;
-import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,16 +30,22 @@ public final class ScriptedShard {
     static final int CHUNK_COUNT = 4;
     static final ChunkRange ALL_CHUNKS = ChunkSpace.createRange(0, CHUNK_COUNT);
 
+    private static final long TIMEOUT_MS = 10_000;
+
     private final int shard;
-    private final KeyValueStore store;
+    private final FakeScheduler scheduler;
+    private final FakeStateStore store;
     private final Environment env;
-    private final RowDigestCache digestCache = new RowDigestCache();
     private long sequence;
     public ShardState state;
 
     public ScriptedShard(int shard) {
-        var scheduler = new FakeScheduler(shard);
+        this(shard, new FakeScheduler(shard));
+    }
+
+    public ScriptedShard(int shard, FakeScheduler scheduler) {
         this.shard = shard;
+        this.scheduler = scheduler;
         store = FakeStateStore.createEmpty(scheduler);
         env = new FakeNetwork(scheduler).connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE);
         state = openState();
@@ -56,8 +64,8 @@ public final class ScriptedShard {
                 .build();
     }
 
-    public static ShardState createStateWithRows(int rowCount) {
-        ScriptedShard shard = new ScriptedShard(0);
+    public static ShardState createStateWithRows(int rowCount, FakeScheduler scheduler) {
+        ScriptedShard shard = new ScriptedShard(0, scheduler);
         for (int index = 0; index < rowCount; index++) {
             shard.writeRow(createWrite(index, "key" + index, "value"));
         }
@@ -79,23 +87,27 @@ public final class ScriptedShard {
     }
 
     boolean directAt(long term, long directiveSequence, CopyDirective... copies) {
-        return new DirectiveActions(state)
-                .applyDirective(Directive.newBuilder()
-                        .setTerm(term)
-                        .setSequence(directiveSequence)
-                        .setChunkCount(CHUNK_COUNT)
-                        .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
-                        .addAllCopies(List.of(copies))
-                        .build());
+        Directive directive = Directive.newBuilder()
+                .setTerm(term)
+                .setSequence(directiveSequence)
+                .setChunkCount(CHUNK_COUNT)
+                .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
+                .addAllCopies(List.of(copies))
+                .build();
+        prefetchEntry(ShardEntry.newBuilder().setDirective(directive));
+        return new DirectiveActions(state).applyDirective(directive);
     }
 
     ResultCode writeRow(Operation.Builder operation) {
+        prefetchEntry(ShardEntry.newBuilder().setWrites(DataRequest.newBuilder().addOperations(operation)));
         return new WriteActions(state).applyWrite(operation.build());
     }
 
     String readRow(String key) {
-        byte[] value = state.readRow(RowAddress.locate(ByteString.copyFromUtf8(key), state.getSpace()));
-        return value == null ? null : ByteString.copyFrom(value).toStringUtf8();
+        List<byte[]> values = new ArrayList<>();
+        state.readRows(List.of(RowAddress.locate(ByteString.copyFromUtf8(key), state.getSpace())), values::addAll);
+        scheduler.waitUntil(() -> !values.isEmpty(), TIMEOUT_MS);
+        return values.get(0) == null ? null : ByteString.copyFrom(values.get(0)).toStringUtf8();
     }
 
     public Copy getCopy(long copyId) {
@@ -103,29 +115,41 @@ public final class ScriptedShard {
     }
 
     CopySource createSource(long copyId) {
-        return new CopySource(state, getCopy(copyId));
+        return new CopySource(state, getCopy(copyId), Long.MAX_VALUE);
+    }
+
+    CopyBatch buildBatch(long copyId, CopyCursor from, int maxBytes) {
+        List<CopyBatch> batches = new ArrayList<>();
+        createSource(copyId).buildBatch(from, maxBytes, batches::add);
+        scheduler.waitUntil(() -> !batches.isEmpty(), TIMEOUT_MS);
+        return batches.get(0);
     }
 
     boolean applyBatch(long copyId, CopyBatch batch) {
         return new RecipientActions(state)
-                .applyRequest(CopyRequest.newBuilder()
-                        .setCopyId(copyId)
-                        .setBatch(batch)
-                        .build());
+                .applyRequest(
+                        CopyRequest.newBuilder()
+                                .setCopyId(copyId)
+                                .setBatch(batch)
+                                .build(),
+                        false);
     }
 
     boolean applyPrepare(long copyId, PrepareMove prepare) {
         return new RecipientActions(state)
-                .applyRequest(CopyRequest.newBuilder()
-                        .setCopyId(copyId)
-                        .setPrepare(prepare)
-                        .build());
+                .applyRequest(
+                        CopyRequest.newBuilder()
+                                .setCopyId(copyId)
+                                .setPrepare(prepare)
+                                .build(),
+                        false);
     }
 
     void catchUp(long copyId, ScriptedShard donor) {
         CopySource source = donor.createSource(copyId);
         while (!source.isComplete(getCopy(copyId).getCursor())) {
-            assertThat(applyBatch(copyId, source.buildBatch(getCopy(copyId).getCursor(), 1)))
+            assertThat(applyBatch(
+                            copyId, donor.buildBatch(copyId, getCopy(copyId).getCursor(), 1)))
                     .isTrue();
         }
     }
@@ -147,23 +171,22 @@ public final class ScriptedShard {
     }
 
     void restoreFromCheckpoint() {
-        state.saveCheckpoint();
+        state.saveChanges();
         state = openState();
     }
 
-    /** Deletes all garbage, and returns how many rows and change records remain in the store. */
+    /** Returns how many rows and changed keys the store holds. */
     int countStoredRows() {
-        FakeScheduler scheduler = new FakeScheduler(0);
-        new GarbageCollector(scheduler).enqueue(state);
-        scheduler.runFor(60_000);
-        return countRowsAndChanges(state);
-    }
-
-    static int countRowsAndChanges(ShardState state) {
         List<byte[]> keys = new ArrayList<>();
         state.store.scan(new byte[] {'r'}, new byte[] {'s'}, (key, value) -> keys.add(key));
-        state.store.scan(new byte[] {'c'}, new byte[] {'d'}, (key, value) -> keys.add(key));
+        state.store.scan(new byte[] {'k'}, new byte[] {'l'}, (key, value) -> keys.add(key));
         return keys.size();
+    }
+
+    private void prefetchEntry(ShardEntry.Builder entry) {
+        boolean[] ready = {false};
+        new EntryReads(state).prefetchEntry(entry.build(), () -> ready[0] = true);
+        scheduler.waitUntil(() -> ready[0], TIMEOUT_MS);
     }
 
     private void directBoth(ScriptedShard recipient, long id, MovePhase phase) {
@@ -178,6 +201,6 @@ public final class ScriptedShard {
                 return 2;
             }
         };
-        return new ShardState(shard, store, digestCache, twoSessions, env);
+        return new ShardState(shard, store, twoSessions, env);
     }
 }

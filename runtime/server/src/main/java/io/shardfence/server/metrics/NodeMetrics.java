@@ -55,8 +55,6 @@ public final class NodeMetrics {
             }
         }
         metrics.addGauge("pending_operations", "Reads and writes not yet answered.", server.getPendingOperationCount());
-        metrics.addGauge("copy_window_bytes", "Copy bytes that this server allows in flight.", (double)
-                server.getCopyWindowBytes());
         metrics.addCounter(
                 "copy_sent_bytes", "Copy bytes that this server sent, those of aborted moves included.", (double)
                         server.getSentCopyByteCount());

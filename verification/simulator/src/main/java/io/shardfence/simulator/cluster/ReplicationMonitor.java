@@ -28,6 +28,7 @@ final class ReplicationMonitor {
     private final Long2ObjectOpenHashMap<ShardStep> shardSteps = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap lastPositions = new Long2LongOpenHashMap();
     private final Long2IntOpenHashMap leaders = new Long2IntOpenHashMap();
+    private final CopiedRows copiedRows = new CopiedRows();
 
     private record CoordinatorStep(long term, CoordinatorAction action, boolean accepted) {}
 
@@ -53,6 +54,9 @@ final class ReplicationMonitor {
         if (checkAgreement(
                 node, shard, index, index, shardSteps.putIfAbsent(index << GROUP_BITS | shard, step), step)) {
             observers.forEach(observer -> observer.onShardEntry(node, state, entry, accepted));
+        }
+        if (entry.hasDirective()) {
+            copiedRows.onDirective(node, index, state);
         }
     }
 

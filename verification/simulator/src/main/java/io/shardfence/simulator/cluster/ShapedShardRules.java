@@ -19,4 +19,23 @@ public class ShapedShardRules extends ShardRules {
     public int getMaxPageBytes() {
         return shape.maxPageBytes();
     }
+
+    @Override
+    public long getMinTableCopyBytes() {
+        return hasSmallPages() ? shape.maxPageBytes() : super.getMinTableCopyBytes();
+    }
+
+    @Override
+    public int getMaxTableBytes() {
+        return hasSmallPages() ? 4 * shape.maxPageBytes() : super.getMaxTableBytes();
+    }
+
+    @Override
+    public int getMaxRecentChangeCount() {
+        return hasSmallPages() ? shape.maxPageBytes() / 16 : super.getMaxRecentChangeCount();
+    }
+
+    private boolean hasSmallPages() {
+        return shape.maxPageBytes() < super.getMaxPageBytes();
+    }
 }

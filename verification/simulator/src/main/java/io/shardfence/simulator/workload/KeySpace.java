@@ -7,7 +7,6 @@ import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.recording.Observations;
-import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -48,11 +47,10 @@ public final class KeySpace {
     }
 
     /** Returns the number of rows that {@code state} serves. */
-    public long countRows(ShardState state) {
-        return IntStream.range(0, positions.length)
-                .filter(key -> state.getOwnership().findOwnedExtent(getChunk(key)) != null)
-                .filter(key -> state.readRow(new RowAddress(encodeKey(key), positions[key], getChunk(key))) != null)
-                .count();
+    public static long countRows(ShardState state) {
+        long[] count = {0};
+        state.scanRowsBlocking(0, Integer.MAX_VALUE, row -> count[0]++);
+        return count[0];
     }
 
     /** Returns whether stored {@code bytes} contain a key. */

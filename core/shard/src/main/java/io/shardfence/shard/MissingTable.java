@@ -1,0 +1,125 @@
+package io.shardfence.shard;
+
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.TableReply;
+import io.shardfence.protocol.wire.TableRequest;
+import io.shardfence.protocol.wire.TableState;
+import io.shardfence.raft.Replica;
+import io.shardfence.shard.state.ShardProbe;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Obtains the table file of the next entry to apply, for a replica that was slow or away when the file was sent. */
+final class MissingTable {
+    private static final Logger LOG = LoggerFactory.getLogger(MissingTable.class);
+    private static final long POLL_INTERVAL_MS = 250;
+
+    private final ServerContext server;
+    private final Replica replica;
+    private final ReplicaTables tables;
+    private final TableRequest request;
+    private final Map<Integer, TableState> peerStates = new TreeMap<>();
+    private long pollTimeMs = Long.MIN_VALUE;
+    private boolean rebuildRequested;
+    private boolean dropped;
+
+    MissingTable(ServerContext server, Replica replica, ReplicaTables tables, long index, CopyRequest entry) {
+        this.server = server;
+        this.replica = replica;
+        this.tables = tables;
+        request = TableRequest.newBuilder()
+                .setShard(entry.getRecipient())
+                .setCopyId(entry.getCopyId())
+                .setTable(entry.getBatch().getTable())
+                .setAppliedIndex(index - 1)
+                .build();
+    }
+
+    /** Returns whether a later entry drops the copy, so that this one can be applied without the file. */
+    boolean isDropped() {
+        return dropped;
+    }
+
+    boolean isResolved() {
+        return dropped || getState() == TableState.TABLE_STATE_HELD;
+    }
+
+    void advanceSearch() {
+        long nowMs = server.getNowMs();
+        if (isResolved()) {
+            replica.resumeApplying();
+        } else if (!rebuildRequested && isLost()) {
+            LOG.warn(
+                    "shard={} needs a snapshot: no peer has the table file of entry {}",
+                    request.getShard(),
+                    request.getAppliedIndex() + 1);
+            server.env().tracer().hitProbe(ShardProbe.TABLE_GONE);
+            rebuildRequested = true;
+            replica.requestRebuild();
+        } else if (nowMs >= pollTimeMs) {
+            pollTimeMs = nowMs + POLL_INTERVAL_MS;
+            if (server.tableFiles().isStored(request.getTable().getId())) {
+                fetchFrom(listPeers());
+            }
+            // Also during a fetch, whose sources delete the file when the copy is dropped.
+            listPeers()
+                    .forEach(peer ->
+                            server.send(peer, Lane.DATA, Envelope.newBuilder().setTableRequest(request)));
+        }
+    }
+
+    void onReply(int peer, TableReply reply) {
+        if (reply.getTableId() != request.getTable().getId() || reply.getAppliedIndex() != request.getAppliedIndex()) {
+            return;
+        }
+        peerStates.put(peer, reply.getState());
+        switch (reply.getState()) {
+            case TABLE_STATE_DROPPED -> {
+                server.env().tracer().hitProbe(ShardProbe.TABLE_OF_DROPPED_COPY_SKIPPED);
+                dropped = true;
+                replica.resumeApplying();
+            }
+            case TABLE_STATE_HELD -> {
+                server.env().tracer().hitProbe(ShardProbe.TABLE_FETCHED_FOR_ENTRY);
+                fetchFrom(List.of(peer));
+            }
+            default -> {}
+        }
+    }
+
+    /**
+     * Two voters that each lack a file could together still be the only complete replica besides their source, so a voter
+     * gives up its state only when every other member has answered. A learner's state counts for nothing.
+     */
+    private boolean isLost() {
+        int self = server.env().nodeId();
+        return getState() != TableState.TABLE_STATE_FETCHING
+                && peerStates.containsValue(TableState.TABLE_STATE_GONE)
+                && !peerStates.containsValue(TableState.TABLE_STATE_HELD)
+                && (!replica.getVoters().contains(self)
+                        || replica.getMembers().stream()
+                                .allMatch(node -> node == self || peerStates.containsKey(node)));
+    }
+
+    private void fetchFrom(List<Integer> sources) {
+        tables.fetchTable(request.toBuilder().addAllSources(sources).build(), replica::resumeApplying);
+    }
+
+    private List<Integer> listPeers() {
+        // The log's membership may be older than the entry, so the topology's counts too.
+        return Stream.concat(replica.getMembers().stream(), server.directory().getReplicas(request.getShard()).stream())
+                .filter(node -> node != server.env().nodeId())
+                .distinct()
+                .toList();
+    }
+
+    private TableState getState() {
+        return tables.getState(request.getTable().getId());
+    }
+}

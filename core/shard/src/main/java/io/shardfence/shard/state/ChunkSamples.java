@@ -1,0 +1,151 @@
+package io.shardfence.shard.state;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.wire.ChunkSample;
+import io.shardfence.protocol.wire.ChunkSize;
+import io.shardfence.protocol.wire.ChunkSizes;
+import io.shardfence.protocol.wire.CopyBatch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.TreeSet;
+import net.openhft.hashing.LongHashFunction;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The estimated size of each chunk that has ever had a row here. A chunk is either owned or staged once on a shard, so
+ * the chunk index alone identifies a sample.
+ */
+public final class ChunkSamples {
+    /** Counted for each row, so that no row has size 0. */
+    private static final int ROW_OVERHEAD_BYTES = 8;
+
+    /** Shared among the chunks, which limits a replica's samples to about 2 MiB. */
+    private static final int MAX_ENTRY_COUNT = 1 << 18;
+
+    private static final int MAX_ENTRIES_PER_CHUNK = 512;
+    private static final int MIN_ENTRIES_PER_CHUNK = 4;
+    private static final int LARGEST_CHUNK_COUNT = 32;
+    /** Independent of the hash that gives a key its position. */
+    private static final LongHashFunction HASH = LongHashFunction.xx(1);
+
+    private final KeyValueStore store;
+    private final Int2ObjectLinkedOpenHashMap<ByteSample> samples = new Int2ObjectLinkedOpenHashMap<>();
+    private final RoaringBitmap occupiedChunks = new RoaringBitmap();
+    private final IntLinkedOpenHashSet dirtyChunks = new IntLinkedOpenHashSet();
+
+    ChunkSamples(KeyValueStore store) {
+        this.store = store;
+        StoreKeys.scanIndexedTable(
+                store, StoreKeys.SAMPLE, (chunk, value) -> putSample(chunk, ByteSample.decode(ByteBuffer.wrap(value))));
+    }
+
+    static int getRowBytes(int keyLength, int valueLength) {
+        return ROW_OVERHEAD_BYTES + keyLength + valueLength;
+    }
+
+    public long sumBytes(int start, int end) {
+        long total = 0;
+        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
+            total += samples.get(chunk).getByteCount();
+        }
+        return total;
+    }
+
+    /** Returns false only if no row was ever written to the chunks. That is exact, unlike their size. */
+    boolean mayHaveRows(int start, int end) {
+        return findOccupied(start) < end;
+    }
+
+    /** Records that the row has {@code value}, where null means no row. Returns the change in the chunk's size. */
+    long recordRow(int chunk, byte[] rowKey, byte @Nullable [] value) {
+        ByteSample sample = samples.get(chunk);
+        if (sample == null) {
+            sample = new ByteSample();
+            putSample(chunk, sample);
+            dirtyChunks.add(chunk);
+        }
+        long oldByteCount = sample.getByteCount();
+        // The storage id is left out, because it differs between donor and recipient.
+        int keyLength = StoreKeys.getKeyLength(rowKey);
+        if (sample.setRowSize(
+                HASH.hashBytes(rowKey, rowKey.length - keyLength, keyLength),
+                value == null ? 0 : getRowBytes(keyLength, value.length),
+                Math.max(MIN_ENTRIES_PER_CHUNK, Math.min(MAX_ENTRIES_PER_CHUNK, MAX_ENTRY_COUNT / samples.size())))) {
+            dirtyChunks.add(chunk);
+        }
+        return sample.getByteCount() - oldByteCount;
+    }
+
+    void exportSamples(int start, int end, CopyBatch.Builder batch) {
+        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
+            batch.addSamples(ChunkSample.newBuilder()
+                    .setChunk(chunk)
+                    .setSample(
+                            UnsafeByteOperations.unsafeWrap(samples.get(chunk).encode())));
+        }
+    }
+
+    void importSample(ChunkSample sample) {
+        putSample(sample.getChunk(), ByteSample.decode(sample.getSample().asReadOnlyByteBuffer()));
+        dirtyChunks.add(sample.getChunk());
+    }
+
+    void clear(int start, int end) {
+        for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
+            samples.remove(chunk);
+            occupiedChunks.remove(chunk);
+            dirtyChunks.add(chunk);
+        }
+    }
+
+    public ChunkSizes computeSizes() {
+        TreeSet<ChunkSize> largest =
+                new TreeSet<>(Comparator.comparingLong(ChunkSize::getByteCount).thenComparingInt(ChunkSize::getChunk));
+        long maxOtherByteCount = 0;
+        for (var sample : Int2ObjectMaps.fastIterable(samples)) {
+            if (sample.getValue().getByteCount() > maxOtherByteCount) {
+                largest.add(ChunkSize.newBuilder()
+                        .setChunk(sample.getIntKey())
+                        .setByteCount(sample.getValue().getByteCount())
+                        .build());
+                if (largest.size() > LARGEST_CHUNK_COUNT) {
+                    maxOtherByteCount = largest.first().getByteCount();
+                    largest.remove(largest.first());
+                }
+            }
+        }
+        return ChunkSizes.newBuilder()
+                .addAllLargestChunks(largest)
+                .setMaxOtherByteCount(maxOtherByteCount)
+                .build();
+    }
+
+    void saveChanges() {
+        while (!dirtyChunks.isEmpty()) {
+            int chunk = dirtyChunks.removeFirstInt();
+            ByteSample sample = samples.get(chunk);
+            byte[] key = StoreKeys.encodeIndex(StoreKeys.SAMPLE, chunk);
+            if (sample == null) {
+                store.delete(key);
+            } else {
+                store.put(key, sample.encode());
+            }
+        }
+    }
+
+    private void putSample(int chunk, ByteSample sample) {
+        samples.put(chunk, sample);
+        occupiedChunks.add(chunk);
+    }
+
+    /** Returns the first occupied chunk from {@code start}, or {@link Integer#MAX_VALUE}. */
+    private int findOccupied(int start) {
+        long chunk = occupiedChunks.nextValue(start);
+        return chunk < 0 ? Integer.MAX_VALUE : (int) chunk;
+    }
+}

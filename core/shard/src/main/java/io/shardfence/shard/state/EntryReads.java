@@ -1,0 +1,64 @@
+package io.shardfence.shard.state;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.ShardEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Fetches what an entry will read from the store. A plain SET needs nothing. */
+public final class EntryReads {
+    private final ShardState state;
+
+    public EntryReads(ShardState state) {
+        this.state = state;
+    }
+
+    /** Runs {@code onReady}, possibly within the call, when {@code entry} can be applied. No other may be applied first. */
+    public void prefetchEntry(ShardEntry entry, Runnable onReady) {
+        state.prefetched.clear();
+        List<byte[]> keys = new ArrayList<>();
+        for (Operation write : entry.getWrites().getOperationsList()) {
+            collectWriteReads(write, keys);
+        }
+        for (CopyDirective listed : entry.getDirective().getCopiesList()) {
+            Copy copy = listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED
+                    ? state.copies.findById(listed.getCopyId())
+                    : null;
+            if (copy != null) {
+                copy.prepare
+                        .getWriteRecordsList()
+                        .forEach(record -> state.writeRecords.collectRead(record.getSession(), keys));
+            }
+        }
+        if (keys.isEmpty()) {
+            onReady.run();
+            return;
+        }
+        state.env.tracer().hitProbe(ShardProbe.ENTRY_READS_STORE);
+        state.store.read(keys, values -> {
+            state.prefetched.addAll(keys, values);
+            onReady.run();
+        });
+    }
+
+    private void collectWriteReads(Operation write, List<byte[]> keys) {
+        state.writeRecords.collectRead(write.getSession(), keys);
+        if (write.getKind() == OperationKind.OPERATION_KIND_LOAD) {
+            BulkLoad.decodeRows(write.getValue()).forEach(row -> collectRowRead(row.getKey(), keys));
+        } else if (write.getKind() != OperationKind.OPERATION_KIND_SET) {
+            collectRowRead(write.getKey(), keys);
+        }
+    }
+
+    private void collectRowRead(ByteString key, List<byte[]> keys) {
+        RowAddress row = RowAddress.locate(key, state.getSpace());
+        Extent extent = state.ownership.findOwnedExtent(row.chunk());
+        if (extent != null) {
+            state.rows.collectRead(extent.storageId(), row, keys);
+        }
+    }
+}

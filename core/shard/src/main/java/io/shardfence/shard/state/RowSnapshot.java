@@ -1,0 +1,61 @@
+package io.shardfence.shard.state;
+
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableExport;
+import io.shardfence.protocol.wire.RowCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The rows of some ascending extents at one instant. Callbacks never run after {@link #close}. */
+public final class RowSnapshot implements AutoCloseable {
+    private final ChunkSpace space;
+    private final List<Extent> extents;
+    private final StoreSnapshot snapshot;
+
+    RowSnapshot(KeyValueStore store, ChunkSpace space, List<Extent> extents) {
+        this.space = space;
+        this.extents = extents;
+        List<KeyRange> ranges = listRanges(RowCursor.getDefaultInstance());
+        byte[] none = {StoreKeys.ROW};
+        snapshot = store.openSnapshot(new KeyRange(
+                ranges.stream()
+                        .map(KeyRange::start)
+                        .min(Arrays::compareUnsigned)
+                        .orElse(none),
+                ranges.stream().map(KeyRange::end).max(Arrays::compareUnsigned).orElse(none)));
+    }
+
+    /** Reads from {@code from} until either limit is reached. The callback never runs within the call. */
+    public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
+        snapshot.readPage(listRanges(from), maxRowCount, maxBytes, page -> onPage.accept(RowPage.decode(page)));
+    }
+
+    /** Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. */
+    void exportTable(RowCursor from, byte[] keyPrefix, long maxBytes, Consumer<TableExport> onExport) {
+        snapshot.exportTable(listRanges(from), StoreKeys.ID_PREFIX_BYTES, keyPrefix, maxBytes, onExport);
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+    }
+
+    private List<KeyRange> listRanges(RowCursor from) {
+        int firstChunk = space.getChunk(from.getPosition());
+        List<KeyRange> ranges = new ArrayList<>();
+        for (Extent extent : extents) {
+            if (extent.start() > firstChunk) {
+                ranges.add(StoreKeys.encodeRows(extent, space));
+            } else if (extent.end() > firstChunk) {
+                ranges.add(StoreKeys.encodeRange(
+                        StoreKeys.ROW, extent.storageId(), from, space.getLastPosition(extent.end() - 1)));
+            }
+        }
+        return ranges;
+    }
+}
