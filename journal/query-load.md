@@ -23,7 +23,8 @@ the replies shared a connection with Raft's heartbeats. Every reply also stayed 
 - A node runs 2 large queries at once. A waiting one is refused after half of its timeout. If it could wait for all of it, each would
   reach the head of an overloaded queue with no time left, and none would finish.
 - Large queries also wait while responses hold 32 MiB, and a connection that has stalled for 1 s is then closed. At 160 MiB the oldest
-  are closed at once. At the connection limit a new connection replaces the oldest, or readers could lock a stop out.
+  are closed at once. These bytes also count toward the process's memory budget. Relying on that budget alone was rejected: it evicts only
+  when it is used up, so stalled HTTP readers would have kept it full for the data clients. At the connection limit a new connection replaces the oldest, or readers could lock a stop out.
 
 A plan, a status and a page of the map are still one step each. Their cost grows with the cluster, but not with the number of readers.
 
@@ -50,4 +51,7 @@ With 1.8 million chunks on 9 shards, and also without a new term:
 | 256 looping on `/v1/map?limit=10000`; 1,200 that never read it | 5 / 26 ms; 11 / 84 ms |
 | 256 looping on `/v1/status`, `/v1/routes`, `/v1/health` or `/metrics` | at most 8 / 132 ms |
 
-The price is in the last column of the first table: readers get half as many pages, because they get half of the thread.
+With a heap of 320 MiB, 900 and 1,200 readers that never read, and 3,000 stalled bodies, ended no node in 20 s each; stops took at most 64 ms.
+
+The price is in the last column of the first table: readers get half as many pages, because they get half of the thread. A later run, on the
+leveled state store and a map of 1.8 million chunks, served only 24 audit pages in 9 s, with the same stop latency. Its cause was not isolated.

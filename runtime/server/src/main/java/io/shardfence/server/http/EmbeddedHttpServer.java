@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.shardfence.routing.ClusterClient;
+import io.shardfence.transport.MemoryBudget;
 import java.util.List;
 
 /** One connection to the operator's routes, with the real pipeline but without a socket or an event loop. */
@@ -15,7 +16,8 @@ public final class EmbeddedHttpServer {
 
     public EmbeddedHttpServer(ClusterClient client) {
         channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
-        HttpConnections limits = new HttpConnections(() -> 0);
+        HttpConnections limits =
+                new HttpConnections(new MemoryBudget(channel.eventLoop(), Integer.MAX_VALUE, warning -> {}), () -> 0);
         QueryGates gates = QueryGates.create(channel.eventLoop(), () -> Runnable::run, limits);
         Router router = new Router(
                 new RequestGuard("", "localhost", null), new AdminHandlers(client, List::of, gates).createRoutes());

@@ -1,5 +1,6 @@
 package io.shardfence.server.http;
 
+import io.shardfence.transport.MemoryBudget;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -7,7 +8,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** The connections of one listener, and the memory that their unanswered input and unsent responses hold. */
+/**
+ * The connections of one listener, and the memory that their unanswered input and unsent responses hold. That counts
+ * toward the process's budget. The limits here are lower, so that operators' queries leave most of it to reads and writes.
+ */
 final class HttpConnections {
     private static final int MAX_CONNECTION_COUNT = 1_024;
 
@@ -19,6 +23,7 @@ final class HttpConnections {
     /** Above this, connections are closed without waiting. The largest response, a list of chunks, fits. */
     private static final long MAX_HELD_BYTES = 160 << 20;
 
+    private final MemoryBudget budget;
     private final LongSupplier clockMs;
 
     /** In the order of their last progress. */
@@ -33,9 +38,10 @@ final class HttpConnections {
         void close();
     }
 
-    private record Usage(long heldBytes, long progressMs) {}
+    private record Usage(MemoryBudget.Account account, long heldBytes, long progressMs) {}
 
-    HttpConnections(LongSupplier clockMs) {
+    HttpConnections(MemoryBudget budget, LongSupplier clockMs) {
+        this.budget = budget;
         this.clockMs = clockMs;
     }
 
@@ -45,21 +51,34 @@ final class HttpConnections {
         if (usages.size() >= MAX_CONNECTION_COUNT) {
             return false;
         }
-        usages.put(connection, new Usage(0, clockMs.getAsLong()));
+        usages.put(
+                connection,
+                new Usage(budget.openAccount(() -> {}, () -> closeConnection(connection)), 0, clockMs.getAsLong()));
         return true;
     }
 
     void remove(Connection connection) {
         Usage usage = usages.remove(connection);
-        heldBytes -= usage == null ? 0 : usage.heldBytes();
+        if (usage != null) {
+            heldBytes -= usage.heldBytes();
+            usage.account().addBytes(-usage.heldBytes());
+            usage.account().close();
+        }
     }
 
     /** Records that {@code connection} has read or written something, and now holds {@code byteCount} more. */
     void recordProgress(Connection connection, long byteCount) {
         Usage usage = usages.remove(connection);
         if (usage != null) {
-            usages.put(connection, new Usage(usage.heldBytes() + byteCount, clockMs.getAsLong()));
+            usages.put(connection, new Usage(usage.account(), usage.heldBytes() + byteCount, clockMs.getAsLong()));
             heldBytes += byteCount;
+            usage.account().addBytes(byteCount);
+            usage.account()
+                    .setClientWait(
+                            connection.isAnsweringCommand()
+                                    ? MemoryBudget.ClientWait.NONE
+                                    : MemoryBudget.ClientWait.OUTPUT);
+            usage.account().recordProgress(MemoryBudget.ClientWait.OUTPUT);
             closeOldestWhile(() -> heldBytes > MAX_HELD_BYTES, other -> other.heldBytes() > 0);
         }
     }
@@ -70,7 +89,7 @@ final class HttpConnections {
         closeOldestWhile(
                 () -> heldBytes > BACKPRESSURE_BYTES,
                 usage -> usage.heldBytes() > 0 && nowMs - usage.progressMs() >= MAX_STALL_MS);
-        return heldBytes <= BACKPRESSURE_BYTES;
+        return heldBytes <= BACKPRESSURE_BYTES && budget.getUsedBytes() < budget.getLimitBytes();
     }
 
     private void closeOldestWhile(BooleanSupplier isOverLimit, Predicate<Usage> isCandidate) {
@@ -83,8 +102,12 @@ final class HttpConnections {
             if (oldest.isEmpty()) {
                 return;
             }
-            remove(oldest.get());
-            oldest.get().close();
+            closeConnection(oldest.get());
         }
+    }
+
+    private void closeConnection(Connection connection) {
+        remove(connection);
+        connection.close();
     }
 }

@@ -35,8 +35,9 @@ public final class HttpServer implements Listener {
 
     /** Opens the node's HTTP port. It blocks, so it must not run on the event loop. */
     public static Listener start(NodeContext context) {
-        HttpConnections limits =
-                new HttpConnections(context.runtime().getEnvironment().scheduler()::getNowMs);
+        HttpConnections limits = new HttpConnections(
+                context.runtime().getMemoryBudget(),
+                context.runtime().getEnvironment().scheduler()::getNowMs);
         // Encoding a page would delay a stop. The gates bound the queues of the encoders.
         ThreadFactory threads = new DefaultThreadFactory("http-worker", true);
         QueryGates gates = QueryGates.create(

@@ -2,6 +2,8 @@ package io.shardfence.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.shardfence.transport.MemoryBudget;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -10,7 +12,8 @@ class HttpConnectionsTest {
     private static final int MIB = 1 << 20;
 
     private long nowMs;
-    private final HttpConnections connections = new HttpConnections(() -> nowMs);
+    private final MemoryBudget budget = new MemoryBudget(new EmbeddedChannel().eventLoop(), 256 * MIB, warning -> {});
+    private final HttpConnections connections = new HttpConnections(budget, () -> nowMs);
 
     private static final class FakeConnection implements HttpConnections.Connection {
         boolean answersCommand;
@@ -60,6 +63,16 @@ class HttpConnectionsTest {
 
         assertThat(opened).filteredOn(connection -> !connection.closed).isEqualTo(opened.subList(840, 1_000));
         assertThat(idle.closed).isFalse();
+        assertThat(budget.getUsedBytes()).isEqualTo(160 * MIB);
+        opened.forEach(connections::remove);
+        assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void largeQueryWaitsWhileOtherClientsExhaustTheBudget() {
+        budget.openAccount(() -> {}, () -> {}).addBytes(256 * MIB);
+
+        assertThat(connections.makeRoomForLargeQuery()).isFalse();
     }
 
     private FakeConnection openConnection(int heldBytes) {
