@@ -18,6 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         sortOptions = false,
+        subcommands = SampleCommand.class,
         description = "Run load and faults on real processes, check the recorded history and report the figures.",
         footer = "%nExit code 1 means that a promise was broken or that the run could not complete.")
 public final class BenchCommand implements Callable<Integer> {
@@ -28,7 +29,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--workload",
             paramLabel = "NAME|FILE",
             defaultValue = "small",
-            description = "archive, baseline, growth, large-map, peer, small (the default), or a YAML file.")
+            description = "One of " + WorkloadLoader.BUILT_IN_NAMES + ", or a YAML file. Default: small.")
     private String workload;
 
     @Option(names = "--phases", paramLabel = "NAME", split = ",", description = "Run only these phases, in this order.")
@@ -92,6 +93,13 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Begin the first phase no earlier than this, so that loaders begin together.")
     private long startAtSeconds;
 
+    @Option(
+            names = "--sampler-port",
+            paramLabel = "P",
+            description =
+                    "The port of `bench sample` on every server's host. Preloaded rows on other machines need it.")
+    private @Nullable Integer samplerPort;
+
     @Mixin
     private LocalRunOptions local;
 
@@ -101,7 +109,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (loaderCount > 1 && clusterFile == null) {
             throw new IllegalArgumentException("--loader-count " + loaderCount + " needs --cluster");
         }
-        RunOptions options = local.createRunOptions(clusterFile, share, TimeUnit.SECONDS.toMillis(startAtSeconds));
+        RunOptions options =
+                local.createRunOptions(clusterFile, share, TimeUnit.SECONDS.toMillis(startAtSeconds), samplerPort);
         BenchReport report = new BenchRun(
                         workload, loadWorkload(), options, spec.commandLine().getErr())
                 .runWorkload();

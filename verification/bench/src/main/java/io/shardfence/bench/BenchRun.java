@@ -1,6 +1,10 @@
 package io.shardfence.bench;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.bench.figures.Figures;
+import io.shardfence.bench.machine.MachineProbe;
+import io.shardfence.bench.machine.SampleSource;
+import io.shardfence.bench.machine.SamplerClient;
 import io.shardfence.checker.CheckReport;
 import io.shardfence.checker.History;
 import io.shardfence.checker.HistoryChecker;
@@ -8,12 +12,12 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.Defaults;
-import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.wire.TopologyQuery;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,6 +40,7 @@ final class BenchRun {
 
     private static final int PEAK_OPERATIONS_PER_CONNECTION = 256;
     private static final int MAX_CONNECTION_COUNT = 8;
+    private static final int BULK_CONNECTION_COUNT = 4;
 
     private final String name;
     private final Workload workload;
@@ -77,7 +82,7 @@ final class BenchRun {
             CheckReport check = HistoryChecker.checkHistory(history);
             figures.put("check_ms", (RunClock.getNowNs() - checkStartNs) / 1_000_000);
             return new BenchReport(name, check.isPassed(), null, phaseReports, figures, check);
-        } catch (BenchException e) {
+        } catch (BenchException | UncheckedIOException e) {
             return new BenchReport(name, false, e.getMessage(), phaseReports, figures, null);
         }
     }
@@ -86,12 +91,11 @@ final class BenchRun {
         Workload.ClusterShape shape = workload.cluster();
         progress.accept(String.format(
                 Locale.ROOT,
-                "starting %d coordinators and %d servers: %d shards x 3 replicas, %,d chunks on %d of the shards",
+                "starting %d coordinators and %d servers: %d shards x 3 replicas, %,d chunks",
                 shape.coordinators(),
                 shape.servers(),
                 shape.shards(),
-                shape.chunks(),
-                shape.initialShards()));
+                shape.chunks()));
         try (ClusterProcesses processes = new ClusterProcesses(options)) {
             long startNs = RunClock.getNowNs();
             ClusterFile file = processes.startCluster(shape);
@@ -114,45 +118,93 @@ final class BenchRun {
                 .mapToInt(this::countConnections)
                 .max()
                 .orElseThrow();
-        List<ClusterConnection> connections = Stream.generate(() -> new ClusterConnection(file))
-                .limit(connectionCount)
+        List<ClusterConnection> javaConnections = Stream.generate(() -> new ClusterConnection(file))
+                .limit(workload.avoidsJavaClient() ? 0 : connectionCount)
                 .toList();
-        try (ClusterConnection control = new ClusterConnection(file);
-                AdminClient admin = AdminClient.connect(file)) {
+        try (AdminClient admin = AdminClient.connect(file);
+                ControlConnection control =
+                        workload.avoidsJavaClient() ? new HttpControlConnection(admin) : new ClusterConnection(file)) {
             RunContext run = createContext(file, processes, control, admin);
-            CommandRecorder commands = new CommandRecorder(admin::executeCommand, run.history());
-            BulkSender bulk = new BulkSender(run.recorder(), run.getKeys(), connections);
-            preloadData(run, bulk);
-            if (processes != null) {
-                commands.releaseHold(Defaults.HOLD_NAME);
-            }
-            GcPauseMonitor pauses = new GcPauseMonitor();
             try {
-                runPhases(run, commands, connections);
-                figures.put("driver_max_gc_pause_ms", pauses.getMaxPauseMs());
-                recordFinalState(run, commands, bulk);
-            } catch (BenchException e) {
+                recordRun(run, javaConnections);
+            } catch (BenchException | UncheckedIOException e) {
                 if (processes == null && options.share().isOperator()) {
                     // A hold never expires, and an existing cluster outlives the run.
-                    admin.start("bench-cleanup-" + UUID.randomUUID(), CommandRecorder.HOLD);
+                    admin.start(CommandRecorder.ID_PREFIX + "cleanup-" + UUID.randomUUID(), CommandRecorder.HOLD);
                 }
                 throw e;
             }
             return run.history();
         } finally {
-            connections.forEach(ClusterConnection::close);
+            javaConnections.forEach(ClusterConnection::close);
         }
     }
 
+    private void recordRun(RunContext run, List<ClusterConnection> javaConnections) {
+        CommandRecorder commands = new CommandRecorder(run.admin()::executeCommand, run.history());
+        RunHold hold = new RunHold(run, commands);
+        PreloadedRows rows = new PreloadedRows(run, workload.data());
+        RowMeter meter = run.getKeys().hasRows() && run.share().isOperator() ? createMeter(run, rows) : null;
+        sendInBulk(run, javaConnections, bulk -> preloadData(run, rows, bulk));
+        if (run.processes() != null || run.getKeys().hasRows()) {
+            hold.replaceEarlierHolds();
+        }
+        GcPauseMonitor pauses = new GcPauseMonitor();
+        runPhases(run, commands, hold, meter, javaConnections);
+        figures.put("driver_max_gc_pause_ms", pauses.getMaxPauseMs());
+        hold.setHeld(true);
+        sendInBulk(run, javaConnections, bulk -> recordFinalState(run, rows, bulk));
+        hold.setHeld(false);
+    }
+
+    private RowMeter createMeter(RunContext run, PreloadedRows rows) {
+        List<NodeEntry> servers = run.readServers();
+        Integer samplerPort = options.samplerPort();
+        if (samplerPort == null && !servers.stream().allMatch(BenchRun::isOnLoopback)) {
+            throw new IllegalArgumentException("workload " + name + " measures the servers' machines, so it needs"
+                    + " `bench sample` on each of them, and --sampler-port");
+        }
+        SampleSource source = samplerPort == null
+                ? new MachineProbe(run.file(), run.admin(), servers)
+                : new SamplerClient(servers, samplerPort);
+        SampleSource.Limits limits = source.measureLimits();
+        figures.put("disk_mib_per_s", Math.round(limits.diskBytesPerSecond() / Figures.MIB));
+        if (Double.isFinite(limits.linkBytesPerSecond())) {
+            figures.put("link_mib_per_s", Math.round(limits.linkBytesPerSecond() / Figures.MIB));
+        }
+        progress.accept(ReportFormatter.formatFigures(figures));
+        return new RowMeter(run, rows, source, limits);
+    }
+
+    private static boolean isOnLoopback(NodeEntry server) {
+        InetAddress address = new InetSocketAddress(server.host(), 0).getAddress();
+        return address != null && address.isLoopbackAddress();
+    }
+
+    /** Uses the Java connections if the run has any. */
+    private void sendInBulk(RunContext run, List<ClusterConnection> javaConnections, Consumer<BulkSender> action) {
+        List<RespConnection> respConnections =
+                createRespConnections(run, run.readServers(), javaConnections.isEmpty() ? BULK_CONNECTION_COUNT : 0);
+        try {
+            action.accept(new BulkSender(
+                    run.recorder(), run.getKeys(), javaConnections.isEmpty() ? respConnections : javaConnections));
+        } finally {
+            respConnections.forEach(RespConnection::close);
+        }
+    }
+
+    private static List<RespConnection> createRespConnections(RunContext run, List<NodeEntry> servers, int count) {
+        return Stream.generate(() -> new RespConnection(run.file(), servers))
+                .limit(count)
+                .toList();
+    }
+
     private RunContext createContext(
-            ClusterFile file, @Nullable ClusterProcesses processes, ClusterConnection control, AdminClient admin) {
-        // A linearizable read first, because any replica answers the topology query, also one that has applied nothing.
-        control.getStatus();
-        Topology topology = control.sendQuery(AdminRequest.newBuilder().setTopology(TopologyQuery.getDefaultInstance()))
-                .getTopology();
+            ClusterFile file, @Nullable ClusterProcesses processes, ControlConnection control, AdminClient admin) {
+        Topology topology = control.getTopology();
         ChunkSpace chunks = new ChunkSpace(topology.getChunkCount());
         KeySpace keys = new KeySpace(workload.data(), chunks, options.share());
-        ValueCodec values = new ValueCodec(keys, workload.data().valueBytes());
+        ValueCodec values = new ValueCodec(keys, workload.data());
         History history = new History(keys::getPosition);
         return new RunContext(
                 file,
@@ -168,8 +220,15 @@ final class BenchRun {
                 progress);
     }
 
-    private void preloadData(RunContext run, BulkSender bulk) {
-        int keyCount = workload.data().preloadKeys() ? run.getKeys().getZipfKeyCount() : 0;
+    private void preloadData(RunContext run, PreloadedRows rows, BulkSender bulk) {
+        if (run.getKeys().hasRows()) {
+            long startNs = RunClock.getNowNs();
+            figures.put("rows_preloaded", (long) rows.loadRows(bulk));
+            figures.put("preload_ms", (RunClock.getNowNs() - startNs) / 1_000_000);
+        }
+        int keyCount = workload.data().preloadKeys() && !run.getKeys().hasRows()
+                ? run.getKeys().getZipfKeyCount()
+                : 0;
         progress.accept(String.format(
                 Locale.ROOT,
                 "preloading %,d keys and %d large chunks",
@@ -182,27 +241,31 @@ final class BenchRun {
         bulk.sendToKeys(OperationType.SET, Arrays.stream(IntArrays.shuffle(keys, ThreadLocalRandom.current())));
     }
 
-    private void runPhases(RunContext run, CommandRecorder commands, List<ClusterConnection> connections) {
+    private void runPhases(
+            RunContext run,
+            CommandRecorder commands,
+            RunHold hold,
+            @Nullable RowMeter meter,
+            List<ClusterConnection> javaConnections) {
         RunClock.sleepUntil(TimeUnit.MILLISECONDS.toNanos(options.startAtMs()));
         run.history().expectLiveness(RunClock.getNowNs());
         ReshardDriver reshards = new ReshardDriver(run, commands);
         try (BackgroundTask polling = BackgroundTask.start(
-                "moves", () -> run.moves().runPolling(run.control(), run.history(), run.share()))) {
+                "moves",
+                () -> run.moves()
+                        .runPolling(
+                                run.control(),
+                                run.history(),
+                                run.share(),
+                                run.getKeys().hasRows()))) {
             for (Phase phase : workload.phases()) {
-                List<RespConnection> respConnections = Stream.generate(() -> new RespConnection(run.file()))
-                        .limit(phase.protocol() == Phase.Protocol.RESP ? countConnections(phase) : 0)
-                        .toList();
-                try {
-                    phaseReports.add(new PhaseRunner(run, phase, commands, reshards)
-                            .runPhase(
-                                    respConnections.isEmpty()
-                                            ? connections.subList(0, countConnections(phase))
-                                            : respConnections));
-                } finally {
-                    respConnections.forEach(RespConnection::close);
-                }
+                PhaseReport report = runPhase(
+                        run, phase, new PhaseRunner(run, phase, commands, reshards, hold, meter), javaConnections);
+                phaseReports.add(report);
                 polling.checkDone();
-                progress.accept("finished " + ReportFormatter.formatSummary(phaseReports.get(phaseReports.size() - 1)));
+                progress.accept(("finished " + ReportFormatter.formatSummary(report) + "\n  "
+                                + ReportFormatter.formatFigures(report.figures()))
+                        .strip());
                 if (phase.fault() == Phase.Fault.EXTERNAL) {
                     run.history().expectLiveness(RunClock.getNowNs());
                 }
@@ -210,23 +273,42 @@ final class BenchRun {
         }
     }
 
-    private void recordFinalState(RunContext run, CommandRecorder commands, BulkSender bulk) {
+    private PhaseReport runPhase(
+            RunContext run, Phase phase, PhaseRunner runner, List<ClusterConnection> javaConnections) {
+        List<NodeEntry> servers = run.readServers();
+        if (phase.protocol() == Phase.Protocol.JAVA) {
+            return runner.runPhase(javaConnections.subList(0, countConnections(phase)), servers);
+        }
+        List<NodeEntry> routers = servers.subList(phase.rebuild() ? 1 : 0, servers.size());
+        List<RespConnection> connections = createRespConnections(run, routers, countConnections(phase));
+        try {
+            return runner.runPhase(connections, servers);
+        } finally {
+            connections.forEach(RespConnection::close);
+        }
+    }
+
+    private void recordFinalState(RunContext run, PreloadedRows rows, BulkSender bulk) {
         BitSet keys = run.history().getOperations().getKeys();
         progress.accept(
                 String.format(Locale.ROOT, "reading back %,d keys and the ownership history", keys.cardinality()));
-        if (!options.share().isOperator()) {
-            bulk.sendToKeys(OperationType.FINAL_GET, keys.stream());
-            return;
+        if (run.share().isOperator()) {
+            OwnershipRecorder ownership = new OwnershipRecorder(run);
+            int unansweredCount = ownership.readShards();
+            if (unansweredCount > 0) {
+                throw new BenchException(unansweredCount + " shards did not say what they own at the end of the run");
+            }
+            figures.put("large_chunk_moves", ownership.readMapAndHistory());
         }
-        CommandRecorder.Call stop = commands.sendStop();
-        OwnershipRecorder ownership = new OwnershipRecorder(run);
-        int unansweredCount = ownership.readShards();
-        if (unansweredCount > 0) {
-            throw new BenchException(unansweredCount + " shards did not say what they own at the end of the run");
-        }
-        figures.put("large_chunk_moves", ownership.readMapAndHistory());
         bulk.sendToKeys(OperationType.FINAL_GET, keys.stream());
-        commands.releaseStop(stop);
+        if (run.getKeys().hasRows()) {
+            rows.writeManifest(bulk);
+            int rowCount = run.getKeys().getZipfKeyCount();
+            figures.put("rows", (long) rowCount);
+            figures.put(
+                    "rows_verified",
+                    (long) rows.verifyRows(bulk, keys) + keys.get(0, rowCount).cardinality());
+        }
     }
 
     private int countConnections(Phase phase) {

@@ -1,7 +1,6 @@
 package io.shardfence.bench;
 
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.StatusReply;
 import java.time.Duration;
 import java.util.Map;
@@ -64,7 +63,7 @@ record ClusterCounters(
 
     private static @Nullable Map<String, Long> readElections(RunContext run) {
         try {
-            return run.file().getNodes(NodeEntry.Role.SERVER).parallelStream()
+            return run.readServers().parallelStream()
                     .map(server -> run.admin().withTimeout(NODE_TIMEOUT).getNode(server))
                     .collect(Collectors.toMap(
                             reply -> reply.getNode() + "/" + reply.getPid(), reply -> reply.getElectionCount()));

@@ -47,13 +47,15 @@ final class ClusterProcesses implements AutoCloseable {
 
     /** Starts the cluster under the default hold, so that the imbalance is not used up during the preload. */
     ClusterFile startCluster(Workload.ClusterShape shape) {
+        boolean hasWeights = !shape.initialWeights().isEmpty();
         LocalClusterOptions layout = new LocalClusterOptions(
                 shape.coordinators(),
                 shape.servers(),
                 options.basePort(),
                 builder -> builder.setShardCount(shape.shards())
                         .setChunkCount(shape.chunks())
-                        .setInitialShardCount(shape.initialShards())
+                        .setInitialShardCount(hasWeights ? null : shape.initialShards())
+                        .setInitialWeights(hasWeights ? shape.initialWeights() : null)
                         .setMaxConcurrentMoves(shape.maxConcurrentMoves())
                         .setStopped(true));
         try {

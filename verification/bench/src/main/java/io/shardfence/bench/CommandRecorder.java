@@ -3,6 +3,7 @@ package io.shardfence.bench;
 import io.shardfence.checker.CommandAttempt;
 import io.shardfence.checker.History;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -23,10 +24,11 @@ final class CommandRecorder {
     static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
     static final String HOLD = "bench";
+    static final String ID_PREFIX = "bench-";
 
     private final Function<Command, CommandReply> sender;
     private final History history;
-    private final String idPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
+    private final String idPrefix = ID_PREFIX + UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicInteger commandCount = new AtomicInteger();
 
     /** A command with its definite reply. The times span all retries. */
@@ -63,18 +65,26 @@ final class CommandRecorder {
     }
 
     void releaseStop(Call stop) {
+        releaseStop(stop.command().getId());
+    }
+
+    void releaseStop(String stopId) {
         sendCommand(createCommand("start")
-                        .setStart(StartCommand.newBuilder()
-                                .setStopId(stop.command().getId()))
+                        .setStart(StartCommand.newBuilder().setStopId(stopId))
                         .build())
                 .requireOk();
     }
 
-    void releaseHold(String name) {
-        sendCommand(createCommand("start")
-                        .setStart(StartCommand.newBuilder().setHold(name))
-                        .build())
-                .requireOk();
+    Command createAbort(String job) {
+        return createCommand("abort")
+                .setAbort(AbortCommand.newBuilder().setJob(job))
+                .build();
+    }
+
+    /** Throws unless the outcome is ok or too_late. */
+    Call sendAbort(Command abort) {
+        Call call = sendCommand(abort);
+        return call.reply().getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_TOO_LATE ? call : call.requireOk();
     }
 
     Call sendCommand(Command command) {

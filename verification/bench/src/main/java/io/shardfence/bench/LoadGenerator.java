@@ -75,7 +75,9 @@ final class LoadGenerator {
             permits.release();
         };
         if (random.nextDouble() >= phase.movingFraction()) {
-            run.recorder().sendOperation(connection, plainType, zipfRanks.sample() - 1, callback);
+            boolean isInsert = isWrite && random.nextDouble() < phase.insertFraction();
+            int key = isInsert ? run.getKeys().createInsertKey() : zipfRanks.sample() - 1;
+            run.recorder().sendOperation(connection, plainType, key, callback);
             return;
         }
         int chunk = run.moves().chooseChunk(random);

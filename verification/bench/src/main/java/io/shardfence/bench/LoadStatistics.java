@@ -1,5 +1,6 @@
 package io.shardfence.bench;
 
+import io.shardfence.bench.figures.LatencyTimeline;
 import io.shardfence.routing.DataResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,9 @@ final class LoadStatistics {
     private final LongAdder acknowledgedWrites = new LongAdder();
     private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
     private final List<Window> windows = new ArrayList<>();
+    private final LatencyTimeline timeline = new LatencyTimeline();
     private long windowStartNs = RunClock.getNowNs();
+    private boolean areTotalsFinal;
 
     void recordResult(boolean isWrite, long scheduledNs, DataResult result) {
         (isWrite ? writeRecorder : readRecorder).recordValue((RunClock.getNowNs() - scheduledNs) / 1_000);
@@ -44,11 +47,32 @@ final class LoadStatistics {
     /** Ends the current window and adds it to the totals. Only the phase's own thread calls this and what follows. */
     void closeWindow() {
         Histogram window = writeRecorder.getIntervalHistogram();
-        writesUs.add(window);
-        readsUs.add(readRecorder.getIntervalHistogram());
+        if (!areTotalsFinal) {
+            writesUs.add(window);
+            readsUs.add(readRecorder.getIntervalHistogram());
+        }
         windows.add(new Window(
                 windowStartNs, window.getTotalCount() == 0 ? Long.MAX_VALUE : window.getValueAtPercentile(99)));
+        long endNs = RunClock.getNowNs();
+        timeline.addWindow(windowStartNs, endNs, window);
+        windowStartNs = endNs;
+    }
+
+    /** Discards the latencies and the count of writes so far, but not the errors. */
+    void discardLeadIn() {
+        writeRecorder.reset();
+        readRecorder.reset();
+        acknowledgedWrites.reset();
         windowStartNs = RunClock.getNowNs();
+    }
+
+    /** Adds later windows only to the timeline. */
+    void endTotals() {
+        areTotalsFinal = true;
+    }
+
+    LatencyTimeline getTimeline() {
+        return timeline;
     }
 
     long getAcknowledgedWriteCount() {

@@ -33,8 +33,9 @@ final class LocalRunOptions {
     @Nullable
     Path logDirectory;
 
-    RunOptions createRunOptions(@Nullable Path clusterFile, LoaderShare share, long startAtMs) {
-        return new RunOptions(clusterFile, parentDirectory, basePort, logDirectory, share, startAtMs);
+    RunOptions createRunOptions(
+            @Nullable Path clusterFile, LoaderShare share, long startAtMs, @Nullable Integer samplerPort) {
+        return new RunOptions(clusterFile, parentDirectory, basePort, logDirectory, share, startAtMs, samplerPort);
     }
 
     /** Prints the report and returns the exit code. */

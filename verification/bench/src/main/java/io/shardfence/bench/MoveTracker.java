@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** Polls the moves in flight, so that writes can target them and commands can wait for a full set. */
 final class MoveTracker {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration LARGE_CHUNK_POLL_INTERVAL = Duration.ofMillis(200);
     private static final long RECORD_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final ChunkSpace chunks;
@@ -24,11 +25,12 @@ final class MoveTracker {
     }
 
     /** Polls until interrupted. All loaders together poll at the rate of one, to spare the coordinator. */
-    void runPolling(ClusterConnection connection, History history, LoaderShare share) {
+    void runPolling(ControlConnection connection, History history, LoaderShare share, boolean hasLargeChunks) {
         AdminRequest request = AdminRequest.newBuilder()
                 .setMoves(MovesQuery.getDefaultInstance())
                 .build();
-        for (long nextRecordNs = 0; ; RunClock.sleepFor(POLL_INTERVAL.multipliedBy(share.count()))) {
+        Duration interval = (hasLargeChunks ? LARGE_CHUNK_POLL_INTERVAL : POLL_INTERVAL).multipliedBy(share.count());
+        for (long nextRecordNs = 0; ; RunClock.sleepFor(interval)) {
             AdminReply reply = connection.sendRequest(request);
             if (!reply.hasMoves()) {
                 continue;

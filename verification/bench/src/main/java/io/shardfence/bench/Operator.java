@@ -1,8 +1,6 @@
 package io.shardfence.bench;
 
-import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StopCommand;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,8 +76,21 @@ final class Operator {
             if (step.action() == Action.ABORT) {
                 runAbort(isNearFault);
             } else {
+                RunClock.waitUntil(
+                        () -> run.moves().getMoveCount() >= fullSetSize, REFILL_POLL_INTERVAL, REFILL_TIMEOUT);
                 runStop(isNearFault, step.action() == Action.BACKUP);
             }
+        }
+    }
+
+    /** Sends a stop at each multiple of the phase's stop interval, until {@code isFinished}. */
+    void runPeriodicStops(long phaseStartNs, BooleanSupplier isFinished) {
+        for (long count = 1; ; count++) {
+            Duration delay = phase.stopInterval().multipliedBy(count).minusNanos(RunClock.getNowNs() - phaseStartNs);
+            if (RunClock.waitUntil(isFinished, REFILL_POLL_INTERVAL, delay)) {
+                return;
+            }
+            runStop(false, false);
         }
     }
 
@@ -99,7 +111,6 @@ final class Operator {
     }
 
     private void runStop(boolean isNearFault, boolean isBackup) {
-        RunClock.waitUntil(() -> run.moves().getMoveCount() >= fullSetSize, REFILL_POLL_INTERVAL, REFILL_TIMEOUT);
         RunClock.sleepUntil(chooseSendTimeNs(isNearFault, RunClock.getNowNs()));
         CommandRecorder.Call stop = timeCommand(commands::sendStop);
         OwnershipRecorder ownership = new OwnershipRecorder(run);
@@ -149,14 +160,9 @@ final class Operator {
         long sendNs = chooseSendTimeNs(isNearFault, RunClock.getNowNs() + jobAgeNs);
         RunClock.sleepUntil(sendNs - jobAgeNs);
         String job = reshards.beginAbortableReshard();
-        Command command = commands.createCommand("abort")
-                .setAbort(AbortCommand.newBuilder().setJob(job))
-                .build();
+        Command command = commands.createAbort(job);
         RunClock.sleepUntil(sendNs);
-        CommandRecorder.Call abort = timeCommand(() -> commands.sendCommand(command));
-        if (abort.reply().getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_TOO_LATE) {
-            abort.requireOk();
-        }
+        CommandRecorder.Call abort = timeCommand(() -> commands.sendAbort(command));
         reshards.readJob(job);
         commands.sendCommand(command);
         return abort.isOk();

@@ -4,9 +4,6 @@ import io.shardfence.checker.MapObservation;
 import io.shardfence.checker.OwnedRange;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.HistoryQuery;
-import io.shardfence.protocol.wire.HistoryReply;
-import io.shardfence.protocol.wire.OwnershipChange;
 import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.recording.Observations;
@@ -14,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Records what the shards and the coordinator say about ownership. */
 record OwnershipRecorder(RunContext run) {
-    private static final int HISTORY_PAGE_SIZE = 10_000;
     private static final int ROUTE_PAGE_CHUNKS = 4_096;
 
     /** Asks every shard at once what it owns, and returns the number of shards that did not answer. */
@@ -32,9 +29,10 @@ record OwnershipRecorder(RunContext run) {
 
     private CompletableFuture<Boolean> readShard(int shard) {
         long invokeNs = RunClock.getNowNs();
-        return run.control().getClient().listChunks(shard).handle((chunks, error) -> {
+        ChunkSpace chunks = new ChunkSpace(run.topology().getChunkCount());
+        return run.control().listPositions(shard, chunks).handle((ranges, error) -> {
             if (error == null) {
-                run.history().recordShardOwnership(shard, invokeNs, RunClock.getNowNs(), run.toPositions(chunks));
+                run.history().recordShardOwnership(shard, invokeNs, RunClock.getNowNs(), ranges);
             }
             return error == null;
         });
@@ -74,21 +72,13 @@ record OwnershipRecorder(RunContext run) {
     private long readChanges() {
         ChunkSpace chunks = new ChunkSpace(run.topology().getChunkCount());
         TreeSet<Integer> largeChunks = new TreeSet<>(run.getKeys().getLargeChunks());
-        long largeMoveCount = 0;
-        HistoryQuery.Builder query = HistoryQuery.newBuilder().setLimit(HISTORY_PAGE_SIZE);
-        HistoryReply page;
-        do {
-            page = run.control()
-                    .sendQuery(AdminRequest.newBuilder().setHistory(query))
-                    .getHistory();
-            for (OwnershipChange change : page.getChangesList()) {
-                run.history().recordChange(Observations.toCommittedChange(change));
-                largeMoveCount += largeChunks
-                        .subSet(chunks.getChunk(change.getStart()), chunks.getChunk(change.getEnd()) + 1)
-                        .size();
-            }
-            query.setCursor(page.getNext());
-        } while (page.hasNext());
-        return largeMoveCount;
+        LongAdder largeMoveCount = new LongAdder();
+        run.control().readChanges(0, change -> {
+            run.history().recordChange(Observations.toCommittedChange(change));
+            largeMoveCount.add(largeChunks
+                    .subSet(chunks.getChunk(change.getStart()), chunks.getChunk(change.getEnd()) + 1)
+                    .size());
+        });
+        return largeMoveCount.sum();
     }
 }

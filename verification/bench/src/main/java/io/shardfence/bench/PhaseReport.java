@@ -12,6 +12,7 @@ import java.util.Map;
  * @param unprovokedCoordinatorElections terms that no injected fault accounts for
  * @param shardElections the elections that the servers counted, or -1 if it could not be read from all of them
  * @param cpuCores the mean cores in use by role, on a local cluster
+ * @param figures the figures of a workload with preloaded rows, which docs/benchmarks.md defines
  */
 record PhaseReport(
         String name,
@@ -31,4 +32,5 @@ record PhaseReport(
         long shardElections,
         LatencySummary restart,
         LatencySummary reshard,
-        Map<String, Double> cpuCores) {}
+        Map<String, Double> cpuCores,
+        Map<String, Object> figures) {}

@@ -1,9 +1,12 @@
 package io.shardfence.bench;
 
+import io.shardfence.config.NodeEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one phase: its load, faults, commands and reshards at once, each on its own threads. */
 final class PhaseRunner {
@@ -14,55 +17,144 @@ final class PhaseRunner {
     private final Phase phase;
     private final CommandRecorder commands;
     private final ReshardDriver reshards;
+    private final RunHold hold;
+    private final @Nullable RowMeter meter;
     private final FaultInjector faults;
     private final LoadStatistics load = new LoadStatistics();
     private final List<Long> reshardDurationsNs = new ArrayList<>();
+    /** The tasks that the phase waits for. */
+    private final List<BackgroundTask> finiteTasks = new ArrayList<>();
+    /** The faults and periodic stops, which end when the finite tasks have. */
+    private final List<BackgroundTask> disturbingTasks = new ArrayList<>();
+    /** The load, which also runs during the lead-in and the observation. */
+    private final List<BackgroundTask> loadTasks = new ArrayList<>();
+
+    private volatile ReshardDriver.@Nullable TimedJob timedJob;
+    private volatile boolean isBalanced;
     private volatile boolean areCommandsFinished;
+    private volatile boolean isWorkFinished;
     private volatile boolean isFinished;
 
-    PhaseRunner(RunContext run, Phase phase, CommandRecorder commands, ReshardDriver reshards) {
+    /** {@code meter} is null unless the workload has preloaded rows and this loader sends the commands. */
+    PhaseRunner(
+            RunContext run,
+            Phase phase,
+            CommandRecorder commands,
+            ReshardDriver reshards,
+            RunHold hold,
+            @Nullable RowMeter meter) {
         this.run = run;
         this.phase = phase;
         this.commands = commands;
         this.reshards = reshards;
+        this.hold = hold;
+        this.meter = meter;
         this.faults = new FaultInjector(run, phase);
     }
 
-    PhaseReport runPhase(List<? extends DataConnection> connections) {
-        if (run.share().isOperator() && phase.renewImbalance()) {
-            run.progress().accept("renewing the imbalance before phase " + phase.name());
-            reshards.renewImbalance();
-        }
-        CommandRecorder.Call hold = run.share().isOperator() && !phase.balancer() ? commands.sendStop() : null;
-        ClusterCounters before = ClusterCounters.readCounters(run);
-        Operator operator = new Operator(
-                run, phase, commands, reshards, before.status().getSettings().getMaxConcurrentMoves());
-        List<BackgroundTask> continuousTasks = new ArrayList<>(startLoad(connections));
-        List<BackgroundTask> finiteTasks = new ArrayList<>();
+    /** Runs the phase with its load on {@code connections}. A rebuild removes the first of {@code servers}. */
+    PhaseReport runPhase(List<? extends DataConnection> connections, List<NodeEntry> servers) {
+        preparePhase();
+        List<BackgroundTask> samplingTasks = new ArrayList<>();
         try {
-            if (run.share().isOperator()) {
-                continuousTasks.add(BackgroundTask.start("faults", () -> faults.runFaults(() -> isFinished)));
-                finiteTasks.add(BackgroundTask.start("operator", () -> runCommands(operator, before.timeNs())));
-                finiteTasks.add(BackgroundTask.start("reshards", this::runReshards));
-                if (phase.untilBalanced()) {
-                    finiteTasks.add(BackgroundTask.start("balance", reshards::waitForBalance));
-                }
+            loadTasks.addAll(startLoad(connections));
+            RunClock.sleepFor(phase.leadIn());
+            RowMeter.Measurement measurement = meter == null ? null : meter.beginPhase(phase, servers);
+            if (measurement != null) {
+                samplingTasks.add(BackgroundTask.start("samples", measurement::runSampling));
             }
-            monitorTasks(before.timeNs() + phase.duration().toNanos(), finiteTasks, continuousTasks);
-            isFinished = true;
+            ClusterCounters before = ClusterCounters.readCounters(run);
+            load.discardLeadIn();
+            hold.setHeld(!phase.balancer());
+            Operator operator = new Operator(
+                    run,
+                    phase,
+                    commands,
+                    reshards,
+                    before.status().getSettings().getMaxConcurrentMoves());
+            if (run.share().isOperator()) {
+                startOperatorTasks(operator, before.timeNs(), servers.get(0).name());
+            }
+            monitorTasks(before.timeNs() + phase.duration().toNanos());
+            long workEndNs = RunClock.getNowNs();
             long writesPerSecond =
                     Math.round(load.getAcknowledgedWriteCount() / RunClock.getSecondsSince(before.timeNs()));
-            continuousTasks.forEach(BackgroundTask::join);
-            load.closeWindow();
-            PhaseReport report = createReport(operator, writesPerSecond, before, ClusterCounters.readCounters(run));
-            if (hold != null) {
-                commands.releaseStop(hold);
-            }
-            return report;
+            ClusterCounters after = finishWork();
+            samplingTasks.forEach(BackgroundTask::checkDone);
+            Map<String, Object> figures = measurement == null
+                    ? Map.of()
+                    : measurement.finishPhase(before.timeNs(), workEndNs, isBalanced, timedJob, load.getTimeline());
+            return createReport(operator, writesPerSecond, before, after, figures);
         } finally {
+            isWorkFinished = true;
             isFinished = true;
-            Stream.concat(finiteTasks.stream(), continuousTasks.stream()).forEach(BackgroundTask::close);
+            Stream.of(finiteTasks, disturbingTasks, loadTasks, samplingTasks)
+                    .flatMap(List::stream)
+                    .forEach(BackgroundTask::close);
         }
+    }
+
+    private void preparePhase() {
+        if (run.share().isOperator() && phase.renewImbalance()) {
+            run.progress().accept("renewing the imbalance before phase " + phase.name());
+            reshards.renewImbalance(hold);
+        }
+        if (run.share().isOperator() && phase.renewBalance()) {
+            run.progress().accept("renewing the balance before phase " + phase.name());
+            reshards.renewBalance(hold);
+        }
+        if (!phase.balancer()) {
+            hold.setHeld(true);
+        }
+        // Other loaders would not wait, and so fall out of step.
+        if (meter != null && run.share().count() == 1) {
+            meter.waitUntilQuiet();
+        }
+    }
+
+    private void startOperatorTasks(Operator operator, long startNs, String rebuiltServer) {
+        disturbingTasks.add(BackgroundTask.start("faults", () -> faults.runFaults(() -> isWorkFinished)));
+        if (!phase.stopInterval().isZero()) {
+            disturbingTasks.add(
+                    BackgroundTask.start("stops", () -> operator.runPeriodicStops(startNs, () -> isWorkFinished)));
+        }
+        finiteTasks.add(BackgroundTask.start("operator", () -> runCommands(operator, startNs)));
+        finiteTasks.add(BackgroundTask.start("reshards", this::runReshards));
+        if (phase.untilBalanced()) {
+            finiteTasks.add(BackgroundTask.start("balance", () -> {
+                RunClock.sleepUntil(startNs + phase.duration().toNanos());
+                isBalanced = reshards.waitForBalance(phase.balanceTimeout());
+            }));
+        }
+        if (phase.rebuild()) {
+            finiteTasks.add(
+                    BackgroundTask.start("rebuild", new ReplicaRebuild(run, commands, rebuiltServer)::rebuildReplicas));
+        }
+    }
+
+    /** Ends the faults and the moves, then after the observation the load. Returns the counters from before that. */
+    private ClusterCounters finishWork() {
+        isWorkFinished = true;
+        boolean isObserved = !phase.observation().isZero();
+        if (!isObserved) {
+            finishLoad();
+        }
+        disturbingTasks.forEach(BackgroundTask::join);
+        ClusterCounters counters = ClusterCounters.readCounters(run);
+        hold.setBetweenPhases();
+        if (isObserved) {
+            load.closeWindow();
+            load.endTotals();
+            monitorTasks(RunClock.getNowNs() + phase.observation().toNanos());
+            finishLoad();
+        }
+        return counters;
+    }
+
+    private void finishLoad() {
+        isFinished = true;
+        loadTasks.forEach(BackgroundTask::join);
+        load.closeWindow();
     }
 
     private List<BackgroundTask> startLoad(List<? extends DataConnection> connections) {
@@ -90,6 +182,9 @@ final class PhaseRunner {
     }
 
     private void runReshards() {
+        if (phase.reshardBack()) {
+            timedJob = reshards.reshardBack(phase.abortAfter());
+        }
         if (phase.reshardPercent() > 0) {
             do {
                 reshardDurationsNs.add(reshards.commitReshard(phase.reshardPercent()));
@@ -98,12 +193,13 @@ final class PhaseRunner {
     }
 
     /** Closes latency windows and prints progress until the duration has passed and the finite tasks have ended. */
-    private void monitorTasks(long endNs, List<BackgroundTask> finiteTasks, List<BackgroundTask> continuousTasks) {
+    private void monitorTasks(long endNs) {
         ProgressLine progressLine = new ProgressLine(run, phase, load);
         for (int windowCount = 1; ; windowCount++) {
             RunClock.sleepFor(WINDOW);
             load.closeWindow();
-            continuousTasks.forEach(BackgroundTask::checkDone);
+            loadTasks.forEach(BackgroundTask::checkDone);
+            disturbingTasks.forEach(BackgroundTask::checkDone);
             long doneCount =
                     finiteTasks.stream().filter(BackgroundTask::checkDone).count();
             if (run.processes() != null) {
@@ -119,7 +215,11 @@ final class PhaseRunner {
     }
 
     private PhaseReport createReport(
-            Operator operator, long writesPerSecond, ClusterCounters before, ClusterCounters after) {
+            Operator operator,
+            long writesPerSecond,
+            ClusterCounters before,
+            ClusterCounters after,
+            Map<String, Object> figures) {
         double seconds = (after.timeNs() - before.timeNs()) / 1e9;
         int faultCount = faults.getFaultTimesNs().size();
         long termCount = after.status().getTerm() - before.status().getTerm();
@@ -141,6 +241,7 @@ final class PhaseRunner {
                 after.countShardElectionsSince(before),
                 LatencySummary.summarizeLatencies(faults.getRestartDurationsNs().stream()),
                 LatencySummary.summarizeLatencies(reshardDurationsNs.stream()),
-                after.computeCpuCoresSince(before));
+                after.computeCpuCoresSince(before),
+                figures);
     }
 }

@@ -20,6 +20,7 @@ final class ProgressLine {
         this.run = run;
         this.phase = phase;
         this.load = load;
+        lastWriteCount = load.getAcknowledgedWriteCount();
         pendingStatus = CompletableFuture.completedFuture(AdminReply.getDefaultInstance());
     }
 
@@ -42,7 +43,7 @@ final class ProgressLine {
             return;
         }
         pendingStatus = run.control()
-                .sendRequestAsync(ClusterConnection.STATUS_REQUEST)
+                .sendRequestAsync(ControlConnection.createStatusRequest().build())
                 .whenComplete((reply, error) -> run.progress().accept(loadText + "; " + describeStatus(reply)));
     }
 

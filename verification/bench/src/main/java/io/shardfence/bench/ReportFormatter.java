@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Formats a report as JSON, or as text that ends with one line for each phase and the verdict. */
@@ -27,7 +28,7 @@ final class ReportFormatter {
         report.phases().forEach(phase -> lines.add(formatDetails(phase)));
         lines.add("summary of " + report.workload() + " (latencies are p50/p99/max)");
         report.phases().forEach(phase -> lines.add(formatSummary(phase) + formatComparison(phase, report.phases())));
-        lines.add(report.figures().entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
+        lines.add(formatFigures(report.figures()));
         lines.add(formatVerdict(report));
         return String.join("\n", lines);
     }
@@ -72,7 +73,12 @@ final class ReportFormatter {
                 + phase.unprovokedCoordinatorElections()
                 + "; shard elections: " + (phase.shardElections() < 0 ? "unknown" : phase.shardElections())
                 + "\n  CPU cores: " + phase.cpuCores()
-                + (phase.errors().isEmpty() ? "" : "\n  errors: " + phase.errors());
+                + (phase.errors().isEmpty() ? "" : "\n  errors: " + phase.errors())
+                + (phase.figures().isEmpty() ? "" : "\n  " + formatFigures(phase.figures()));
+    }
+
+    static String formatFigures(Map<String, ?> figures) {
+        return figures.entrySet().stream().map(Object::toString).collect(Collectors.joining(" "));
     }
 
     private static String formatComparison(PhaseReport phase, List<PhaseReport> phases) {

@@ -1,23 +1,46 @@
 package io.shardfence.bench;
 
 import io.shardfence.checker.JobObservation;
+import io.shardfence.checker.OwnedRange;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobQuery;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.PlacementRule;
 import io.shardfence.protocol.wire.RemoveRuleCommand;
 import io.shardfence.protocol.wire.ReshardCommand;
+import io.shardfence.protocol.wire.RulesQuery;
+import io.shardfence.protocol.wire.RulesReply;
 import io.shardfence.recording.Observations;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Begins reshards that have chunks to move, and follows them to their end. */
 final class ReshardDriver {
+    static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(15);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(15);
     private static final int ABORTED_RANGE_PERCENT = 25;
+    private static final String ALL_POSITIONS = "0%..100%";
+    private static final double MAX_ABORTED_PROGRESS = 0.6;
+    /** The status can still say "balanced" just after a rule was removed. */
+    private static final Duration PLANNING_DELAY = Duration.ofSeconds(2);
+
+    /**
+     * A reshard from its send until its commit was seen or its abort was acknowledged.
+     *
+     * @param estimateMs the duration that its dry run predicted
+     * @param abortNs the abort's time to safe, or 0 if the job committed
+     */
+    record TimedJob(long estimateMs, long startNs, long endNs, long abortNs) {
+        boolean isAborted() {
+            return abortNs > 0;
+        }
+    }
 
     private final RunContext run;
     private final CommandRecorder commands;
@@ -36,21 +59,82 @@ final class ReshardDriver {
         return RunClock.getNowNs() - startNs;
     }
 
-    /** Moves all chunks to a quarter of the shards and removes the placement rule, which gives the balancer new work. */
-    void renewImbalance() {
-        int targetCount = Math.max(1, run.topology().getShardsCount() / 4);
-        String job = sendReshard("0%..100%", IntStream.range(0, targetCount));
-        waitForCommit(job);
-        commands.sendCommand(commands.createCommand("remove-rule")
-                        .setRemoveRule(RemoveRuleCommand.newBuilder().setRule(job))
-                        .build())
-                .requireOk();
+    /** Moves all chunks to the home shards and removes the placement rules, which gives the balancer new work. */
+    void renewImbalance(RunHold hold) {
+        List<Integer> homeShards = getHomeShards();
+        if (run.control().getShards().stream()
+                .anyMatch(shard -> shard.getChunkCount() > 0 && !homeShards.contains(shard.getShard()))) {
+            hold.setHeld(false);
+            waitForCommit(sendReshard(createReshard(ALL_POSITIONS, homeShards)));
+            hold.setBetweenPhases();
+        }
+        removeRules();
     }
 
-    void waitForBalance() {
-        if (!RunClock.waitUntil(() -> run.control().getStatus().getBalanced(), POLL_INTERVAL, COMMIT_TIMEOUT)) {
+    void renewBalance(RunHold hold) {
+        removeRules();
+        hold.setHeld(false);
+        RunClock.sleepFor(PLANNING_DELAY);
+        waitForBalance(Duration.ZERO);
+        hold.setBetweenPhases();
+    }
+
+    /** Returns whether the balancer finished within {@code timeout}. With a timeout of 0 it must finish. */
+    boolean waitForBalance(Duration timeout) {
+        boolean isBalanced = RunClock.waitUntil(
+                () -> run.control().getStatus().getBalanced(),
+                POLL_INTERVAL,
+                timeout.isZero() ? COMMIT_TIMEOUT : timeout);
+        if (!isBalanced && timeout.isZero()) {
             throw new BenchException("the cluster is not balanced after " + COMMIT_TIMEOUT);
         }
+        return isBalanced;
+    }
+
+    /** Reshards all chunks to the home shards. Unless {@code abortAfter} is 0, aborts then, or when most is copied. */
+    TimedJob reshardBack(Duration abortAfter) {
+        Command command = createReshard(ALL_POSITIONS, getHomeShards());
+        long estimateMs = run.control()
+                .sendQuery(AdminRequest.newBuilder().setPlan(command))
+                .getPlan()
+                .getEstimatedDurationMs();
+        long startNs = RunClock.getNowNs();
+        String job = sendReshard(command);
+        if (abortAfter.isZero()) {
+            waitForCommit(job);
+            return new TimedJob(estimateMs, startNs, RunClock.getNowNs(), 0);
+        }
+        RunClock.waitUntil(() -> isMostlyCopied(readJob(job)), POLL_INTERVAL, abortAfter);
+        CommandRecorder.Call abort = commands.sendAbort(commands.createAbort(job));
+        readJob(job);
+        return new TimedJob(
+                estimateMs, startNs, abort.completeNs(), abort.isOk() ? abort.completeNs() - abort.invokeNs() : 0);
+    }
+
+    /** With preloaded rows, returns the shards on which the cluster began, unless that is all. Otherwise a quarter. */
+    private List<Integer> getHomeShards() {
+        int shardCount = run.topology().getShardsCount();
+        List<Integer> initialShards = Observations.toInitialMap(run.topology()).ranges().stream()
+                .map(OwnedRange::owner)
+                .toList();
+        return run.getKeys().hasRows() && initialShards.size() < shardCount
+                ? initialShards
+                : IntStream.range(0, Math.max(1, shardCount / 4)).boxed().toList();
+    }
+
+    /** Removes the placement rules that this run's and earlier runs' reshards have left. */
+    private void removeRules() {
+        RulesReply rules = run.control()
+                .sendQuery(AdminRequest.newBuilder().setRules(RulesQuery.getDefaultInstance()))
+                .getRules();
+        rules.getRulesList().stream()
+                .map(PlacementRule::getId)
+                .filter(id -> id.startsWith(CommandRecorder.ID_PREFIX))
+                .distinct()
+                .forEach(id -> commands.sendCommand(commands.createCommand("remove-rule")
+                                .setRemoveRule(RemoveRuleCommand.newBuilder().setRule(id))
+                                .build())
+                        .requireOk());
     }
 
     private void waitForCommit(String job) {
@@ -82,20 +166,25 @@ final class ReshardDriver {
         int shardCount = run.topology().getShardsCount();
         int targetCount = Math.max(1, shardCount * percent / 100);
         int firstTarget = sequence % 2 == 0 ? shardCount - targetCount : 0;
-        return sendReshard(
+        return sendReshard(createReshard(
                 startPercent + "%.." + (startPercent + percent) + "%",
-                IntStream.range(firstTarget, firstTarget + targetCount));
+                IntStream.range(firstTarget, firstTarget + targetCount).boxed().toList()));
     }
 
-    private String sendReshard(String range, IntStream targets) {
-        ReshardCommand.Builder reshard = ReshardCommand.newBuilder()
-                .setRange(range)
-                .addAllTo(targets.boxed().toList());
-        return commands.sendCommand(
-                        commands.createCommand("reshard").setReshard(reshard).build())
-                .requireOk()
-                .command()
-                .getId();
+    private Command createReshard(String range, List<Integer> targets) {
+        return commands.createCommand("reshard")
+                .setReshard(ReshardCommand.newBuilder().setRange(range).addAllTo(targets))
+                .build();
+    }
+
+    private String sendReshard(Command reshard) {
+        return commands.sendCommand(reshard).requireOk().command().getId();
+    }
+
+    private static boolean isMostlyCopied(Job job) {
+        return hasEnded(job)
+                || job.getProgress().getBytesDone()
+                        > MAX_ABORTED_PROGRESS * job.getProgress().getBytesTotal();
     }
 
     private static boolean hasEnded(Job job) {

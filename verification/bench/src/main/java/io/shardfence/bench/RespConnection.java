@@ -51,8 +51,8 @@ final class RespConnection implements DataConnection {
     private int nextIndex;
     private int nextServer;
 
-    RespConnection(ClusterFile file) {
-        servers = file.getNodes(NodeEntry.Role.SERVER);
+    RespConnection(ClusterFile file, List<NodeEntry> servers) {
+        this.servers = servers;
         credentials = file.getCredentials();
         nextServer = ThreadLocalRandom.current().nextInt(servers.size());
     }

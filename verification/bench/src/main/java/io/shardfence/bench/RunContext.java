@@ -4,12 +4,16 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.checker.History;
 import io.shardfence.checker.PositionRange;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.recording.Observations;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +27,7 @@ record RunContext(
         ClusterFile file,
         @Nullable ClusterProcesses processes,
         LoaderShare share,
-        ClusterConnection control,
+        ControlConnection control,
         AdminClient admin,
         Topology topology,
         History history,
@@ -33,6 +37,17 @@ record RunContext(
         Consumer<String> progress) {
     KeySpace getKeys() {
         return values.keys();
+    }
+
+    /** Returns the servers of the cluster file that have not been removed from the cluster. */
+    List<NodeEntry> readServers() {
+        Set<String> members = control.getTopology().getNodesList().stream()
+                .filter(node -> !node.getLeaving())
+                .map(NodeInfo::getName)
+                .collect(Collectors.toSet());
+        return file.getNodes(NodeEntry.Role.SERVER).stream()
+                .filter(server -> members.contains(server.name()))
+                .toList();
     }
 
     List<PositionRange> toPositions(List<ChunkRange> ranges) {

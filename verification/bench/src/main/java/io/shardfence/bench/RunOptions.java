@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param parentDirectory the directory in which a local cluster's temporary directory is created
  * @param logDirectory the directory to which a local cluster's logs are copied, or null
  * @param startAtMs the Unix time before which the first phase does not begin
+ * @param samplerPort the port of {@code bench sample} on each server's host, or null
  */
 record RunOptions(
         @Nullable Path clusterFile,
@@ -17,4 +18,5 @@ record RunOptions(
         @Nullable Integer basePort,
         @Nullable Path logDirectory,
         LoaderShare share,
-        long startAtMs) {}
+        long startAtMs,
+        @Nullable Integer samplerPort) {}

@@ -20,12 +20,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a snapshot of every shard, in random order, into the history. */
+/** Streams a snapshot of every shard, in random order, into the history. It needs the Java client. */
 record SnapshotRecorder(RunContext run) {
     private static final int MAX_CONCURRENT_SNAPSHOTS = 8;
     private static final int MAX_PASS_COUNT = 5;
 
     void readAllShards() {
+        run.recorder().trackAllRows();
         List<Integer> shards = new ArrayList<>(
                 IntStream.range(0, run.topology().getShardsCount()).boxed().toList());
         Map<Integer, Outcome> failures = Map.of();
@@ -45,7 +46,7 @@ record SnapshotRecorder(RunContext run) {
         Semaphore permits = new Semaphore(MAX_CONCURRENT_SNAPSHOTS);
         for (int shard : shards) {
             permits.acquireUninterruptibly();
-            run.control().getClient().streamSnapshot(shard, new Sink(run, outcome -> {
+            ((ClusterConnection) run.control()).getClient().streamSnapshot(shard, new Sink(run, outcome -> {
                 outcome.ifPresent(failure -> failures.put(shard, failure));
                 permits.release();
             }));

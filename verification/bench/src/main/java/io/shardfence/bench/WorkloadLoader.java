@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a workload over the one that it extends, and applies overrides. Bad input is an IllegalArgumentException. */
 final class WorkloadLoader {
+    static final String BUILT_IN_NAMES =
+            "archive, baseline, beyond-memory, demo, dense, dense-400, dense-local, growth, large-map, peer, small";
+
     private static final String DEFAULTS = "defaults";
     private static final int MAX_EXTENDS_DEPTH = 8;
     private static final ObjectMapper YAML = YAMLMapper.builder()
@@ -109,8 +112,8 @@ final class WorkloadLoader {
             tree = asObject(YAML.readTree(input));
         } catch (IOException e) {
             throw new IllegalArgumentException(
-                    "workload " + source + " is neither built in (archive, baseline, demo, growth, large-map, peer,"
-                            + " small) nor a readable YAML file: " + e.getMessage(),
+                    "workload " + source + " is neither built in (" + BUILT_IN_NAMES + ") nor a readable YAML file: "
+                            + e.getMessage(),
                     e);
         }
         JsonNode parent = tree.remove("extends");

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class KeySpaceTest {
     private static final ChunkSpace CHUNKS = new ChunkSpace(100);
-    private static final Workload.DataShape DATA =
-            new Workload.DataShape(50, 256, false, List.of(new Workload.LargeChunks(4, 1)));
+    private static final Workload.DataShape DATA = new Workload.DataShape(
+            50, 0, 100, 256, Workload.ValueFormat.RANDOM, false, List.of(new Workload.LargeChunks(4, 1)));
 
     private final KeySpace keys = new KeySpace(DATA, CHUNKS, new LoaderShare(0, 2));
 
@@ -45,7 +45,7 @@ class KeySpaceTest {
 
     @Test
     void detectsCorruptValues() {
-        ValueCodec values = new ValueCodec(keys, 256);
+        ValueCodec values = new ValueCodec(keys, DATA);
         byte[] bytes = values.encodeValue(0, 7).toByteArray();
         assertThat(values.decodeValue(0, ByteString.copyFrom(bytes))).isEqualTo(7);
         assertThat(values.decodeValue(0, ByteString.copyFrom(bytes, 0, bytes.length - 1)))

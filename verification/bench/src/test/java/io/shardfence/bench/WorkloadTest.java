@@ -21,7 +21,20 @@ class WorkloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"archive", "baseline", "demo", "growth", "large-map", "peer", "small"})
+    @ValueSource(
+            strings = {
+                "archive",
+                "baseline",
+                "beyond-memory",
+                "demo",
+                "dense",
+                "dense-400",
+                "dense-local",
+                "growth",
+                "large-map",
+                "peer",
+                "small"
+            })
     void comparesOnlyToPhasesThatExist(String name) {
         List<Phase> phases = loadWorkload("--workload", name).phases();
         assertThat(phases)
@@ -35,7 +48,7 @@ class WorkloadTest {
         List<Phase> phases = workload.phases().stream()
                 .filter(phase -> !phase.name().equals("warm-up"))
                 .toList();
-        assertThat(workload.cluster()).isEqualTo(new Workload.ClusterShape(3, 16, 400, 1_800_000, 100, 250));
+        assertThat(workload.cluster()).isEqualTo(new Workload.ClusterShape(3, 16, 400, 1_800_000, 100, List.of(), 250));
         assertThat(phases)
                 .allMatch(phase -> phase.writeRate() == 1234 && phase.fault().changesLeader());
         assertThat(phases.stream().mapToInt(Phase::stops).sum()).isEqualTo(100);
