@@ -3,13 +3,15 @@ package io.shardfence.bench.machine;
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.shardfence.config.NodeEntry;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,11 +22,11 @@ import java.util.stream.DoubleStream;
 
 /** Reads the {@link SamplerServer} on each of the servers' hosts. */
 public final class SamplerClient implements SampleSource {
-    private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_MEASURED_LINKS = 3;
     private static final int UPLOAD_BLOCK_BYTES = 1 << 20;
-    private static final int UPLOAD_BLOCK_COUNT = 192;
+    private static final int UPLOAD_BLOCK_COUNT = 256;
 
     private final HttpClient client = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -57,53 +59,61 @@ public final class SamplerClient implements SampleSource {
         DoubleStream.Builder diskRates = DoubleStream.builder();
         for (String address : addresses) {
             awaitReply(address, readSamples(address));
-            diskRates.add(readDiskRate(address, HttpRequest.BodyPublishers.noBody()));
+            diskRates.add(awaitReply(
+                    address, sendRequest(address, SamplerServer.DISK_RATE_PATH, new TypeReference<Double>() {})));
         }
         int linkCount = Math.min(MAX_MEASURED_LINKS, addresses.size());
         DoubleStream linkRates = addresses.subList(addresses.size() - linkCount, addresses.size()).stream()
-                .mapToDouble(this::measureLink);
+                .mapToDouble(SamplerClient::measureLink);
         return new Limits(getMedian(diskRates.build()), getMedian(linkRates) / serversPerHost);
     }
 
-    private double measureLink(String address) {
+    /** Uses a blocking connection, because HttpClient's 16 KiB buffers would be the bottleneck. */
+    private static double measureLink(String address) {
         byte[] block = new byte[UPLOAD_BLOCK_BYTES];
         new SplittableRandom().nextBytes(block);
         long byteCount = (long) UPLOAD_BLOCK_BYTES * UPLOAD_BLOCK_COUNT;
-        long startNs = System.nanoTime();
-        readDiskRate(
-                address,
-                HttpRequest.BodyPublishers.fromPublisher(
-                        HttpRequest.BodyPublishers.ofByteArrays(Collections.nCopies(UPLOAD_BLOCK_COUNT, block)),
-                        byteCount));
-        return byteCount * 1e9 / (System.nanoTime() - startNs);
-    }
-
-    private double readDiskRate(String address, HttpRequest.BodyPublisher body) {
-        HttpRequest.Builder request = createRequest(address, SamplerServer.DISK_RATE_PATH, UPLOAD_TIMEOUT);
-        return awaitReply(address, sendRequest(request.POST(body), new TypeReference<Double>() {}));
+        try {
+            HttpURLConnection connection = (HttpURLConnection)
+                    createUri(address, SamplerServer.DISK_RATE_PATH).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setReadTimeout((int) UPLOAD_TIMEOUT.toMillis());
+            connection.setDoOutput(true);
+            connection.setFixedLengthStreamingMode(byteCount);
+            long startNs = System.nanoTime();
+            try (OutputStream output = connection.getOutputStream()) {
+                for (int count = 0; count < UPLOAD_BLOCK_COUNT; count++) {
+                    output.write(block);
+                }
+            }
+            connection.getInputStream().close();
+            return byteCount * 1e9 / (System.nanoTime() - startNs);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot measure the link to " + address + ": " + e, e);
+        }
     }
 
     private CompletableFuture<Map<String, ServerSample>> readSamples(String address) {
-        return sendRequest(
-                createRequest(address, SamplerServer.SAMPLES_PATH, SAMPLE_TIMEOUT), new TypeReference<>() {});
+        return sendRequest(address, SamplerServer.SAMPLES_PATH, new TypeReference<>() {});
     }
 
-    private <T> CompletableFuture<T> sendRequest(HttpRequest.Builder request, TypeReference<T> type) {
-        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-                .thenApply(response -> {
-                    try {
-                        if (response.statusCode() != 200) {
-                            throw new IOException("HTTP " + response.statusCode() + ": " + response.body());
-                        }
-                        return SamplerServer.JSON.readValue(response.body(), type);
-                    } catch (IOException e) {
-                        throw new CompletionException(e);
-                    }
-                });
+    private <T> CompletableFuture<T> sendRequest(String address, String path, TypeReference<T> type) {
+        HttpRequest request = HttpRequest.newBuilder(createUri(address, path))
+                .timeout(SAMPLE_TIMEOUT)
+                .build();
+        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(response -> {
+            try {
+                if (response.statusCode() != 200) {
+                    throw new IOException("HTTP " + response.statusCode() + ": " + response.body());
+                }
+                return SamplerServer.JSON.readValue(response.body(), type);
+            } catch (IOException e) {
+                throw new CompletionException(e);
+            }
+        });
     }
 
-    private static HttpRequest.Builder createRequest(String address, String path, Duration timeout) {
-        return HttpRequest.newBuilder(URI.create("http://" + address + path)).timeout(timeout);
+    private static URI createUri(String address, String path) {
+        return URI.create("http://" + address + path);
     }
 
     private static <T> T awaitReply(String address, CompletableFuture<T> reply) {

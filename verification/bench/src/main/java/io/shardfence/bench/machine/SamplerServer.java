@@ -4,16 +4,18 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
 
 /** Serves a machine's samples as JSON. It discards request bodies, which lets a client measure the link. */
 public final class SamplerServer implements AutoCloseable {
     static final String SAMPLES_PATH = "/samples";
     static final String DISK_RATE_PATH = "/disk-rate";
     static final ObjectMapper JSON = new ObjectMapper();
+
+    private static final byte[] DISCARD_BUFFER = new byte[1 << 20];
 
     private final HttpServer server;
 
@@ -41,7 +43,7 @@ public final class SamplerServer implements AutoCloseable {
 
     private static void sendReply(HttpExchange exchange, Supplier<Object> reply) throws IOException {
         try (exchange) {
-            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            IOUtils.skip(exchange.getRequestBody(), Long.MAX_VALUE, () -> DISCARD_BUFFER);
             int status = 200;
             Object value;
             try {
