@@ -80,6 +80,10 @@ class BenchIntegrationTest {
     }
 
     private static JsonNode runCommand(Object command, String... arguments) {
+        return runCommand(0, command, arguments);
+    }
+
+    static JsonNode runCommand(int expectedExitCode, Object command, String... arguments) {
         StringWriter output = new StringWriter();
         StringWriter progress = new StringWriter();
         int exitCode = new CommandLine(command)
@@ -87,7 +91,7 @@ class BenchIntegrationTest {
                 .setErr(new PrintWriter(progress))
                 .execute(
                         Stream.concat(Stream.of("--json"), Stream.of(arguments)).toArray(String[]::new));
-        assertThat(exitCode).as("%s%s", progress, output).isZero();
+        assertThat(exitCode).as("%s%s", progress, output).isEqualTo(expectedExitCode);
         try {
             return new ObjectMapper().readTree(output.toString());
         } catch (IOException e) {

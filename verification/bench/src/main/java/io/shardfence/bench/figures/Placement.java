@@ -19,8 +19,12 @@ public record Placement(Map<String, Double> initialFractions, List<Transfer> tra
         return transfers.stream().mapToDouble(Transfer::fraction).sum();
     }
 
+    /** Leaves out the servers that released more than they received, to which the balancer returned a few chunks. */
     public Map<String, Double> computeReceivedFractions() {
-        return sumFractions(Transfer::recipients);
+        Map<String, Double> released = computeReleasedFractions();
+        Map<String, Double> received = sumFractions(Transfer::recipients);
+        received.entrySet().removeIf(entry -> entry.getValue() < released.getOrDefault(entry.getKey(), 0.0));
+        return received;
     }
 
     public Map<String, Double> computeReleasedFractions() {
