@@ -8,6 +8,7 @@ import io.shardfence.config.NodeEntry;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,6 +40,9 @@ final class SampleCommand implements Callable<Integer> {
             description = "Show this help and exit.")
     boolean help;
 
+    @Option(names = "--json", description = "Announce the port as one JSON value.")
+    private boolean json;
+
     @Override
     public Integer call() throws InterruptedException {
         ClusterFile file = ClusterFile.load(clusterFile);
@@ -52,7 +56,10 @@ final class SampleCommand implements Callable<Integer> {
                 SamplerServer server = new SamplerServer(
                         new InetSocketAddress(servers.get(0).listenHost(), port),
                         new MachineProbe(file, admin, servers))) {
-            spec.commandLine().getErr().println("serving samples on port " + server.getPort());
+            spec.commandLine()
+                    .getOut()
+                    .printf(Locale.ROOT, json ? "{\"port\":%d}%n" : "Serving samples on port %d.%n", server.getPort())
+                    .flush();
             Thread.currentThread().join();
         }
         return 0;

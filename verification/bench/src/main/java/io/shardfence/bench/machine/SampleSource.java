@@ -5,7 +5,7 @@ import java.util.Map;
 /** Measures the servers' machines. A failure is an {@link java.io.UncheckedIOException}. */
 public interface SampleSource {
     /**
-     * What one server can write and receive, as the median over the machines that were measured.
+     * What one server can write and receive: the median over the disks, and the best of the links measured.
      *
      * @param linkBytesPerSecond infinite if the servers share one machine
      */

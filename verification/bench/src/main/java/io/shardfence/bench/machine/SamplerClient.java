@@ -19,14 +19,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** Reads the {@link SamplerServer} on each of the servers' hosts. */
 public final class SamplerClient implements SampleSource {
     private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
-    private static final int MAX_MEASURED_LINKS = 3;
+    private static final int UPLOAD_COUNT = 6;
     private static final int UPLOAD_BLOCK_BYTES = 1 << 20;
-    private static final int UPLOAD_BLOCK_COUNT = 256;
+    private static final int UPLOAD_BLOCK_COUNT = 128;
 
     private final HttpClient client = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -62,10 +63,12 @@ public final class SamplerClient implements SampleSource {
             diskRates.add(awaitReply(
                     address, sendRequest(address, SamplerServer.DISK_RATE_PATH, new TypeReference<Double>() {})));
         }
-        int linkCount = Math.min(MAX_MEASURED_LINKS, addresses.size());
-        DoubleStream linkRates = addresses.subList(addresses.size() - linkCount, addresses.size()).stream()
-                .mapToDouble(SamplerClient::measureLink);
-        return new Limits(getMedian(diskRates.build()), getMedian(linkRates) / serversPerHost);
+        // The best upload, because one retransmission timeout or a server's start lowers a single one by half.
+        double linkRate = IntStream.range(0, UPLOAD_COUNT)
+                .mapToDouble(index -> measureLink(addresses.get(addresses.size() - 1 - index % addresses.size())))
+                .max()
+                .orElseThrow();
+        return new Limits(getMedian(diskRates.build()), linkRate / serversPerHost);
     }
 
     /** Uses a blocking connection, because HttpClient's 16 KiB buffers would be the bottleneck. */
