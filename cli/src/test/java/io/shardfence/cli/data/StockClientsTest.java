@@ -51,10 +51,7 @@ class StockClientsTest {
 
     @BeforeAll
     static void installNodeClients() throws Exception {
-        for (String name : List.of("package.json", "package-lock.json", "stock-clients.js")) {
-            Files.copy(Path.of("src", "test", "node", name), nodeDirectory.resolve(name));
-        }
-        runProcess("", "npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit");
+        NodePackages.installInto(nodeDirectory);
     }
 
     @Test
