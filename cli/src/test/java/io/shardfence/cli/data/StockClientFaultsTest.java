@@ -106,7 +106,8 @@ class StockClientFaultsTest {
                 "every writer has finished ten more rounds",
                 () -> roundCounts.size() == LIBRARY_COUNT * WRITER_COUNT
                         && roundCounts.entrySet().stream()
-                                .allMatch(entry -> entry.getValue() >= startCounts.getOrDefault(entry.getKey(), 0) + 10));
+                                .allMatch(
+                                        entry -> entry.getValue() >= startCounts.getOrDefault(entry.getKey(), 0) + 10));
     }
 
     private void startWriters(String port) throws Exception {

@@ -11,7 +11,6 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.fixture.Tools;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -96,6 +96,7 @@ final class DataOperations {
             pendingBytes += operation.getByteCount();
             scheduleSweep(nowMs);
         } else {
+            env.tracer().hitProbe(ClientProbe.OPERATION_SHED_UNSENT);
             chains.removeOperation(operation);
             env.scheduler().defer(() -> callback.accept(SHED_RESULT));
         }
@@ -178,6 +179,7 @@ final class DataOperations {
         }
         if (getPendingCount() >= MAX_PENDING_OPERATIONS
                 || pendingBytes + key.size() + value.size() > MAX_PENDING_BYTES) {
+            env.tracer().hitProbe(ClientProbe.PENDING_LIMIT_REACHED);
             windows.recordOverload(env.scheduler().getNowMs());
             return DataResult.createFailure(
                     Status.OVERLOADED,
@@ -294,6 +296,7 @@ final class DataOperations {
             case RESULT_CODE_UNCONFIRMED ->
                 retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
             case RESULT_CODE_NO_REPLY_SPACE -> {
+                env.tracer().hitProbe(ClientProbe.READ_LACKED_REPLY_SPACE);
                 if (operation.maxValueBytes > 0) {
                     finishOperation(operation, DataResult.NO_REPLY_SPACE);
                 } else {
@@ -316,6 +319,9 @@ final class DataOperations {
         String cause = result.getStorageCongested()
                 ? "refuses writes, because its leader's disk is nearly full or too slow"
                 : "has a full queue";
+        if (!result.getStorageCongested()) {
+            env.tracer().hitProbe(ClientProbe.SERVER_QUEUE_FULL);
+        }
         // The chunk may have moved, and a server past its limit refuses before it checks the owner.
         routes.onOwnerUnavailable(operation.position);
         operation.overloadCount++;

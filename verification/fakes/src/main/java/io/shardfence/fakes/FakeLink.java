@@ -28,6 +28,11 @@ final class FakeLink {
         this.receiver = receiver;
     }
 
+    @SuppressWarnings("EnumOrdinal") // An array index.
+    long getQueuedBytes(LinkProfile active, Lane lane, long nowUs) {
+        return Math.max(0, transmissionEndUs[lane.ordinal()] - nowUs) * active.bytesPerSecond() / 1_000_000;
+    }
+
     /** Returns the in-order delay of a message that is sent now, or {@link #DROPPED} if the lane's queue is full. */
     @SuppressWarnings("EnumOrdinal") // An array index on the simulator's hottest path.
     long reserveDelayUs(LinkProfile active, Lane lane, int byteCount, long nowUs, RandomGenerator random) {
@@ -35,7 +40,7 @@ final class FakeLink {
         long departureUs = nowUs;
         if (active.bytesPerSecond() > 0) {
             long backlogUs = Math.max(0, transmissionEndUs[index] - nowUs);
-            if (backlogUs * active.bytesPerSecond() / 1_000_000 > MAX_QUEUED_BYTES) {
+            if (getQueuedBytes(active, lane, nowUs) > MAX_QUEUED_BYTES) {
                 return DROPPED;
             }
             departureUs += backlogUs + byteCount * 1_000_000L / active.bytesPerSecond();

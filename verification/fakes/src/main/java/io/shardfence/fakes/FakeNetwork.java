@@ -150,6 +150,11 @@ public final class FakeNetwork {
         scheduleDelivery(sender, receiver, bytes, delayUs);
     }
 
+    long getQueuedBytes(int sender, int receiver, Lane lane) {
+        FakeLink link = getLink(sender, receiver);
+        return link.getQueuedBytes(getProfile(link), lane, scheduler.getNowUs());
+    }
+
     private byte[] encodeMessage(Envelope message) {
         byte[] bytes = message.toByteArray();
         if (bytes.length > Limits.MAX_MESSAGE_BYTES) {

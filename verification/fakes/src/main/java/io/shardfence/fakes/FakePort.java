@@ -12,6 +12,8 @@ import java.util.List;
 
 /** One process's attachment to the {@link FakeNetwork}. */
 public final class FakePort implements Network {
+    private static final long MAX_REPLY_QUEUE_BYTES = 256 << 10;
+
     private final FakeNetwork network;
     private final int address;
     private final FakeProcess process;
@@ -41,6 +43,11 @@ public final class FakePort implements Network {
         if (!process.isCrashed()) {
             network.send(address, peer, lane, message);
         }
+    }
+
+    @Override
+    public boolean canSendReply(int peer, Lane lane) {
+        return network.getQueuedBytes(address, peer, lane) < MAX_REPLY_QUEUE_BYTES;
     }
 
     @Override

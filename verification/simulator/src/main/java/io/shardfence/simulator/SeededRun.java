@@ -14,6 +14,7 @@ import io.shardfence.simulator.fault.NetworkFaults;
 import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.OperatorWorkload;
+import io.shardfence.simulator.workload.OverloadWorkload;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,9 @@ public final class SeededRun {
 
     /** One seed of this many restores a backup, instead of running the ordinary workload. */
     private static final int RESTORE_SEED_INTERVAL = 29;
+
+    /** In one seed of this many, the load reaches the limits of the queues. */
+    private static final int OVERLOAD_SEED_INTERVAL = 32;
 
     private static final long COPY_OUTAGE_MS = 12_000;
     private static final long LIVENESS_OPERATION_INTERVAL_MS = 100;
@@ -100,6 +104,9 @@ public final class SeededRun {
                 cluster, simulation.getCommittedState(), simulation.getRecorder(), triggers, timeScale);
         OperatorWorkload operators = new OperatorWorkload(
                 cluster, simulation.getCommittedState(), simulation.getRecorder(), triggers, timeScale);
+        if (seed % OVERLOAD_SEED_INTERVAL == OVERLOAD_SEED_INTERVAL - 1) {
+            OverloadWorkload.scheduleBursts(cluster, simulation.getRecorder().getKeys());
+        }
         faults.start();
         cluster.getScheduler().runFor(timeScale * Draws.drawLogUniform(random, 2_000, 20_000));
         if (Draws.drawChance(random, 0.04)) {
