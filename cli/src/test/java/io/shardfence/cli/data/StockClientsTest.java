@@ -74,6 +74,22 @@ class StockClientsTest {
     }
 
     @Test
+    void javaClientKeepsPendingWritesOfOneKeyInOrderWhileChunksMove() throws Exception {
+        try (ShardfenceClient client = TestRows.connectClient(CLUSTER)) {
+            runWhileChunksMove("order", (names, pattern) -> {
+                List<CompletableFuture<Boolean>> matches = new ArrayList<>();
+                for (int index = 0; index < 5 * KEY_COUNT; index++) {
+                    byte[] key = names.get(index % KEY_COUNT).getBytes(UTF_8);
+                    matches.add(client.setIfAbsent(key, key));
+                    matches.add(client.set(key, key).thenApply(written -> true));
+                    matches.add(client.delete(key));
+                }
+                assertThat(matches).allMatch(CompletableFuture::join);
+            });
+        }
+    }
+
+    @Test
     void jedisWorksWhileChunksMove() throws Exception {
         try (RedisClient jedis = RedisClient.create(HOST, getRespPort())) {
             runWhileChunksMove("jedis", (keys, pattern) -> {

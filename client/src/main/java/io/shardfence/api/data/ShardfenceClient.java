@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  * threads: concurrent operations are batched.
  *
  * <p>Operations on one key are linearizable, and are retried through moves and failovers without ever applying a write
- * twice. Operations that are pending at the same time may take effect in any order. A failure completes the future
+ * twice. The writes of one key take effect in the order of the calls, except through {@link #execute}. A failure completes the future
  * with a {@link ShardfenceException}.
  *
  * <p>Futures complete on the client's only I/O thread, so a dependent stage that blocks must use an {@code Async}
@@ -44,6 +44,7 @@ public final class ShardfenceClient implements AutoCloseable {
     private final EventLoopRuntime runtime;
     private final ClusterClient client;
     private final ClusterFile file;
+    private final OrderedWrites writes;
     private final long timeoutMs;
 
     private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken) {
@@ -52,6 +53,7 @@ public final class ShardfenceClient implements AutoCloseable {
         runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests("the client failed: " + cause));
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
+        writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::execute);
         runtime.addEndpoint(client);
     }
 
@@ -80,28 +82,28 @@ public final class ShardfenceClient implements AutoCloseable {
     }
 
     public CompletableFuture<Boolean> exists(byte[] key) {
-        return executeForMatch(OperationKind.OPERATION_KIND_EXISTS, key, ByteString.EMPTY);
+        return execute(OperationKind.OPERATION_KIND_EXISTS, ByteString.copyFrom(key), ByteString.EMPTY).thenApply(ShardfenceClient::requireDefinite);
     }
 
     /** Completes once the write is on disk at a quorum of its shard. */
     public CompletableFuture<Void> set(byte[] key, byte[] value) {
-        return execute(OperationKind.OPERATION_KIND_SET, ByteString.copyFrom(key), ByteString.copyFrom(value))
+        return writeInOrder(OperationKind.OPERATION_KIND_SET, ByteString.copyFrom(key), ByteString.copyFrom(value))
                 .thenAccept(ShardfenceClient::requireDefinite);
     }
 
     /** Completes with whether the row was written. */
     public CompletableFuture<Boolean> setIfAbsent(byte[] key, byte[] value) {
-        return executeForMatch(OperationKind.OPERATION_KIND_SET_IF_ABSENT, key, ByteString.copyFrom(value));
+        return writeForMatch(OperationKind.OPERATION_KIND_SET_IF_ABSENT, key, ByteString.copyFrom(value));
     }
 
     /** Completes with whether the row was written. */
     public CompletableFuture<Boolean> setIfPresent(byte[] key, byte[] value) {
-        return executeForMatch(OperationKind.OPERATION_KIND_SET_IF_PRESENT, key, ByteString.copyFrom(value));
+        return writeForMatch(OperationKind.OPERATION_KIND_SET_IF_PRESENT, key, ByteString.copyFrom(value));
     }
 
     /** Completes with whether the row existed. */
     public CompletableFuture<Boolean> delete(byte[] key) {
-        return executeForMatch(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY);
+        return writeForMatch(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY);
     }
 
     /** Reads a page of keys. A scan from {@link KeyPage#FIRST} returns each key that exists throughout exactly once. */
@@ -115,13 +117,9 @@ public final class ShardfenceClient implements AutoCloseable {
                         page.hasNext() ? Optional.of(page.getNext()) : Optional.empty()));
     }
 
-    /** Runs any operation without copying its bytes. The future never fails: a failure is a status of the result. */
+    /** Runs any operation at once, without copying its bytes. The future never fails: a failure is a status of the result. */
     public CompletableFuture<DataResult> execute(OperationKind kind, ByteString key, ByteString value) {
-        return tracker.submitRequest(
-                runtime,
-                key.size() + value.size(),
-                failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()),
-                callback -> client.execute(kind, key, value, timeoutMs, callback));
+return submitOperation(key.size() + value.size(), callback -> client.execute(kind, key, value, timeoutMs, callback));
     }
 
     /** Reads the chunk indexes that {@code shard} itself says it owns, ascending and merged. */
@@ -165,8 +163,16 @@ public final class ShardfenceClient implements AutoCloseable {
         tracker.failRequests("the client is closed");
     }
 
-    private CompletableFuture<Boolean> executeForMatch(OperationKind kind, byte[] key, ByteString value) {
-        return execute(kind, ByteString.copyFrom(key), value).thenApply(ShardfenceClient::requireDefinite);
+    private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {
+        return writeInOrder(kind, ByteString.copyFrom(key), value).thenApply(ShardfenceClient::requireDefinite);
+    }
+
+    private CompletableFuture<DataResult> writeInOrder(OperationKind kind, ByteString key, ByteString value) {
+        return submitOperation(key.size() + value.size(), callback -> writes.addWrite(kind, key, value, timeoutMs, callback));
+    }
+
+    private CompletableFuture<DataResult> submitOperation(int byteCount, Consumer<Consumer<DataResult>> starter) {
+        return tracker.submitRequest(runtime, byteCount, failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()), starter);
     }
 
     /** Returns whether the row matched, and throws for a failure. */
