@@ -142,7 +142,7 @@ class StockClientFaultsTest {
     }
 
     private void startThread(String writer, Consumer<String> deleteKey, Consumer<String> setKey) {
-        threads.submit(() -> {
+        var unused = threads.submit(() -> {
             for (int round = 0; ; round++) {
                 String key = writer + ":" + round;
                 runUntilOk(deleteKey, key);

@@ -25,13 +25,15 @@ public final class OverloadWorkload {
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
+    private final ByteString recordedKey;
     private final String keyPrefix;
 
     private OverloadWorkload(SimulatedCluster cluster, KeySpace keys) {
         this.cluster = cluster;
         random = cluster.getScheduler().createRandom();
         // The tag puts the load on the chunk of a recorded key.
-        keyPrefix = "{" + KeySpace.encodeKey(random.nextInt(keys.getKeyCount())).toStringUtf8() + "}";
+        recordedKey = KeySpace.encodeKey(random.nextInt(keys.getKeyCount()));
+        keyPrefix = "{" + recordedKey.toStringUtf8() + "}";
     }
 
     public static void scheduleBursts(SimulatedCluster cluster, KeySpace keys) {
@@ -65,6 +67,13 @@ public final class OverloadWorkload {
                 ByteString key = ByteString.copyFromUtf8(keyPrefix + index);
                 client.client().execute(kind, key, ByteString.EMPTY, TIMEOUT_MS, this::onResult);
             }
+            pendingCount++;
+            client.client().readValue(recordedKey, 1, TIMEOUT_MS, result -> {
+                pendingCount--;
+                if (result.value().size() > 1) {
+                    throw new Violation("Overload", "a read with a limit of 1 byte got " + result);
+                }
+            });
             // After the limit of pending operations has been reached, a full queue sheds at once.
             client.process().schedule(TIMEOUT_MS / 2, () -> {
                 pendingCount++;
