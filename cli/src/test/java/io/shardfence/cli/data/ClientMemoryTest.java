@@ -10,7 +10,10 @@ import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,8 +84,16 @@ class ClientMemoryTest {
 
     @Test
     void clientsThatStallInsideALargeWriteDoNotStarveOthers() throws IOException {
+        byte[] incompleteWrite = (SET_HEADER + VALUE).getBytes(US_ASCII);
+        NodeEntry server = getServers().get(2);
         for (int index = 0; index < 2_500; index++) {
-            sendText(2, SET_HEADER + "v");
+            SocketChannel channel = SocketChannel.open(new InetSocketAddress(server.host(), server.respPort()));
+            sockets.add(channel.socket());
+            try {
+                channel.write(ByteBuffer.wrap(incompleteWrite));
+            } catch (IOException e) {
+                // The router may close a slow client. The writes below fail if it has died.
+            }
         }
         expectReplies(sendText(2, "SET small 1\r\n"), "+OK\r\n", 1);
         expectReplies(sendText(2, SET_HEADER + VALUE + "\r\n"), "+OK\r\n", 1);
