@@ -21,7 +21,8 @@ final class OrderedWrites {
 
     /** Keeps unconditional SETs in order by itself, and never calls back within the call. */
     interface Sender {
-        void execute(OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback);
+        void execute(
+                OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback);
     }
 
     private record Write(OperationKind kind, ByteString value, long deadlineMs, Consumer<DataResult> callback) {
@@ -61,7 +62,8 @@ final class OrderedWrites {
 
     private void startWrites(ByteString key, KeyQueue queue) {
         while (!queue.waiting.isEmpty()
-                && (queue.runningCount == 0 || (queue.runningSets && queue.waiting.element().isSet()))) {
+                && (queue.runningCount == 0
+                        || (queue.runningSets && queue.waiting.element().isSet()))) {
             Write write = queue.waiting.remove();
             waitingBytes -= write.getByteCount();
             long timeoutMs = write.deadlineMs() - scheduler.getNowMs();

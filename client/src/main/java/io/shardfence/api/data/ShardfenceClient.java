@@ -82,7 +82,8 @@ public final class ShardfenceClient implements AutoCloseable {
     }
 
     public CompletableFuture<Boolean> exists(byte[] key) {
-        return execute(OperationKind.OPERATION_KIND_EXISTS, ByteString.copyFrom(key), ByteString.EMPTY).thenApply(ShardfenceClient::requireDefinite);
+        return execute(OperationKind.OPERATION_KIND_EXISTS, ByteString.copyFrom(key), ByteString.EMPTY)
+                .thenApply(ShardfenceClient::requireDefinite);
     }
 
     /** Completes once the write is on disk at a quorum of its shard. */
@@ -119,7 +120,8 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Runs any operation at once, without copying its bytes. The future never fails: a failure is a status of the result. */
     public CompletableFuture<DataResult> execute(OperationKind kind, ByteString key, ByteString value) {
-return submitOperation(key.size() + value.size(), callback -> client.execute(kind, key, value, timeoutMs, callback));
+        return submitOperation(
+                key.size() + value.size(), callback -> client.execute(kind, key, value, timeoutMs, callback));
     }
 
     /** Reads the chunk indexes that {@code shard} itself says it owns, ascending and merged. */
@@ -168,11 +170,16 @@ return submitOperation(key.size() + value.size(), callback -> client.execute(kin
     }
 
     private CompletableFuture<DataResult> writeInOrder(OperationKind kind, ByteString key, ByteString value) {
-        return submitOperation(key.size() + value.size(), callback -> writes.addWrite(kind, key, value, timeoutMs, callback));
+        return submitOperation(
+                key.size() + value.size(), callback -> writes.addWrite(kind, key, value, timeoutMs, callback));
     }
 
     private CompletableFuture<DataResult> submitOperation(int byteCount, Consumer<Consumer<DataResult>> starter) {
-        return tracker.submitRequest(runtime, byteCount, failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()), starter);
+        return tracker.submitRequest(
+                runtime,
+                byteCount,
+                failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()),
+                starter);
     }
 
     /** Returns whether the row matched, and throws for a failure. */

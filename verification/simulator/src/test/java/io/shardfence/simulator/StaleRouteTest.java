@@ -26,7 +26,8 @@ class StaleRouteTest {
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
         List<Integer> fullNodes = cluster.getTopology().getShards(0).getReplicasList();
         int recipient = IntStream.range(1, 6)
-                .filter(shard -> cluster.getTopology().getShards(shard).getReplicasList().stream().noneMatch(fullNodes::contains))
+                .filter(shard -> cluster.getTopology().getShards(shard).getReplicasList().stream()
+                        .noneMatch(fullNodes::contains))
                 .findFirst()
                 .orElseThrow();
         simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(recipient)), OUTCOME_STATUS_OK);
@@ -37,8 +38,11 @@ class StaleRouteTest {
         simulation.requireOutcome(Commands.createStop("stop", "default", true), OUTCOME_STATUS_OK);
         fullNodes.forEach(node -> cluster.getNode(node).getDisk().setCongested(true));
         // Without the map, only the former owner can correct the route.
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> !message.getAdminReply().hasRoutePage());
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        !message.getAdminReply().hasRoutePage());
 
-        assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
+        assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
     }
 }

@@ -1,0 +1,68 @@
+# Writes that their clients have abandoned
+
+## Problem
+
+A stock Redis client times out, closes its connection, and resends on a new one. The router kept retrying the first copy for 10 s, so a
+`DEL` could land after the same client's next `SET`. With two of three servers down for 6 s, up to 24 of 40 acknowledged `SET`s were lost.
+The Java client had the same fault: an attempt of a write that ended `UNKNOWN` could arrive after the caller's next write, because the
+session's floor stays at its oldest pending operation. Its pending writes of one key could also overtake each other.
+
+| Library | Default timeout | Afterwards | Read in |
+|---|---|---|---|
+| Jedis 8 | 2 s | Closes, throws | Not read; the known default |
+| go-redis 9.24 | 5 s | 3 retries | `options.go` |
+| redis-py 8.2 | 5 s (none in 7.4) | 10 retries | `_defaults.py`, `client.py` |
+| node-redis 6.4 | 5 s | Throws | `defaults.js` |
+| ioredis 6.2 | None | Resends after a reconnect | `RedisOptions.js` |
+| Lettuce 7 | 60 s | Resends after a reconnect | Not read; the known default |
+
+The abandoned copy can be in five places: on its way to the router, in a paused router's socket, in the router, on its way to a leader or in
+its socket, and in a log. The last is harmless, because the log keeps the order.
+
+## Options
+
+Only the last was built; the others were compared by reasoning.
+
+| Option | Why not |
+|---|---|
+| A shorter router timeout, and cancelling at the close | Needed, but leaves the attempt that is already on its way to a leader. |
+| A deadline on each attempt, on the leader's clock | It trusts clock rates, and misses a killed router: ioredis and Lettuce resend at once, well within any usable deadline. |
+| A fresh timestamp from the leader before every write | No clocks, but one more round trip for every write. |
+| Refuse an attempt if its key was written since the router last heard from the leader | On a hot key a distant router would never succeed. |
+| Let a conflicting `SET` be superseded by a pending one | Fast, but conditional writes still starve, and chains would need new replicated state. |
+| **Chosen:** as the fourth, but the attempt waits in its key's queue until the router confirms it | One more round trip, without the value, and only after a conflict. |
+
+## The argument
+
+Each reply carries the server's logical time. A router adopts that time only after its next poll, which shows every close that had reached its machine.
+It sends the adopted time with attempts whose callers still wait. So an attempt with time T was abandoned, if ever, after T. The caller's next
+write begins later still, and arrives at a time above T. A leader lets an attempt into its log only if no write of the key that arrived after T has
+entered, and otherwise asks for a newer T.
+
+- Writes of earlier leaders count as having arrived when this leader saw the first write of its term.
+- A move needs nothing new: an attempt that passes the check of the map version was sent after the chunk arrived.
+- A lower sequence of the same session began earlier, so it is no conflict. That keeps one router's pipelines free of confirmations. For a router this
+  assumes that it does not start a closed connection's write and that client's next one in the same poll, which would need the next one to be sent on a
+  connection that was already readable.
+- The table of recent writes has 16,384 slots. A collision costs a confirmation, never safety.
+- Nothing is replicated or stored, so the log's format and the model are unchanged.
+
+An unconfirmed attempt delays its key for 20 to 40 ms, twice as long with each attempt, so a dead router costs little and a distant one succeeds.
+
+## What cannot be proved
+
+A request that the network delays, without its close, is indistinguishable from another client's. The timeout of 1.8 s covers a lost close, by
+the router's clock; a request that itself arrives late is not covered, as in Redis.
+
+TCP also does not tell a close from a half-close, and `nc -N` relies on the latter. Treating every end of input as a cancellation would be simpler, but
+breaks such scripts. So input counts as a batch only if its client never waited: not for an earlier reply, not for 50 ms, and not for a paused router.
+
+## Evidence
+
+| Check | Before | After |
+|---|---|---|
+| `StockClientFaultsTest`, six libraries | Rows were lost | None |
+| Black-box scenario `shard-quorum` | 4 reads of an undone write | None |
+
+Wrong guess: the simulator's resending client first reported a violation in seed 99. It was the liveness phase's own write of that key, which a
+read still in flight saw. The cost on hot keys has not been measured.
