@@ -7,6 +7,7 @@ import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.monitor.ServerLinks;
 import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.monitor.TopologyRelay;
+import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.coordinator.request.RequestRouter;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.coordinator.state.CoordinatorView;
@@ -16,6 +17,7 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
@@ -29,6 +31,8 @@ import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
+import io.shardfence.raft.Replica;
+import io.shardfence.raft.StateMachine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +57,7 @@ public final class CoordinatorNode implements Endpoint {
     private final LinkHandover handover;
     private Topology topology;
     private Consumer<Topology> topologyListener = changed -> {};
-    private @Nullable CoordinatorMachine machine;
+    private @Nullable LocalReplica machine;
 
     /** {@code spec} takes effect only if the log is empty. With {@code bootstrap}, an empty disk founds the group. */
     public CoordinatorNode(
@@ -80,9 +84,18 @@ public final class CoordinatorNode implements Endpoint {
                 env,
                 logStore,
                 stateStore,
-                (group, store, replica) -> {
-                    machine = new CoordinatorMachine(host, store, replica);
-                    return machine;
+                new StateMachine.Factory() {
+                    @Override
+                    public StateMachine open(int group, KeyValueStore store, Replica replica) {
+                        CoordinatorMachine opened = new CoordinatorMachine(host, store, replica);
+                        machine = opened;
+                        return opened;
+                    }
+
+                    @Override
+                    public void onMissingState(int group, Replica replica) {
+                        machine = new StatelessReplica(replica);
+                    }
                 },
                 raftOptions);
         handover = new LinkHandover(env, liveness, raftHost);

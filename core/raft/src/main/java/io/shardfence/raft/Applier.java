@@ -3,21 +3,25 @@ package io.shardfence.raft;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
+import io.shardfence.protocol.wire.RaftRebuild;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Owns a group's state machine: applies committed entries, reports leadership, and saves and replaces its state. */
+/**
+ * Owns a group's state machine: applies committed entries, reports leadership, and saves and discards its state. A replica
+ * without state has no machine, and its applied index is that of the snapshot which it awaits.
+ */
 final class Applier {
-    /** A leader whose state machine has paused for this long hands over. */
+    /** A replica whose state machine has paused for this long is behind. */
     private static final long MAX_PAUSE_MS = 1_000;
 
     private final RaftGroup group;
     private final HostContext host;
+    private final EntryReader reader;
     private final List<Replica.ReadCallback> failedReads = new ArrayList<>();
     private @Nullable StateMachine machine;
     private @Nullable PrefixedStore store;
-    private int generation;
     private long appliedIndex;
     private long savedIndex;
     private boolean reportedLeading;
@@ -27,38 +31,58 @@ final class Applier {
     private long pausedIndex;
     private long pauseStartMs;
     private boolean rebuildRequested;
+    private boolean hasState;
 
     Applier(RaftGroup group, HostContext host, RaftCheckpoint checkpoint) {
         this.group = group;
         this.host = host;
-        generation = checkpoint.getGeneration();
+        reader = new EntryReader(group, host, () -> host.turns.requestApply(group));
+        hasState = !checkpoint.hasRebuild();
         appliedIndex = checkpoint.getApplied().getIndex();
         savedIndex = appliedIndex;
+    }
+
+    void start() {
+        if (hasState) {
+            openMachine();
+        } else {
+            host.machineFactory.onMissingState(group.id, group);
+        }
     }
 
     long getAppliedIndex() {
         return appliedIndex;
     }
 
-    int getGeneration() {
-        return generation;
-    }
-
     RaftAppliedState getAppliedState() {
         return group.log.describeEntry(appliedIndex);
     }
 
+    long getRowByteCount() {
+        return machine == null ? 0 : machine.getRowByteCount();
+    }
+
+    boolean hasState() {
+        return hasState;
+    }
+
     boolean hasUsableState() {
-        return !rebuildRequested;
+        return hasState && !rebuildRequested;
     }
 
-    /** Returns whether committed entries cannot be applied at present. */
+    /** Returns whether applying has stopped for long, or has a large backlog. */
+    boolean isBehind() {
+        return isPausedForLong() || hasBacklog();
+    }
+
+    /** Returns whether a leader should hand over to a voter that has applied more. */
+    boolean isUnfitToLead() {
+        return isPausedForLong() || (hasBacklog() && !group.isLeader());
+    }
+
+    /** Returns whether the committed entries cannot be applied soon. */
     boolean isBlocked() {
-        return paused || !hasUsableState() || host.checkpointer.isBehind();
-    }
-
-    boolean isBlockedForLong() {
-        return !hasUsableState() || (paused && host.getNowMs() - pauseStartMs >= MAX_PAUSE_MS);
+        return paused || isUnfitToLead() || host.stateStore.isWriteStalled() || host.syncer.isDiskHung();
     }
 
     void resume() {
@@ -71,14 +95,17 @@ final class Applier {
         group.requestFlush();
     }
 
+    /** The store must durably hold the whole state at the applied index. */
     void openMachine() {
+        hasState = true;
         paused = false;
         rebuildRequested = false;
         reportedLeading = false;
         reportedTransferring = false;
         reportedLeader = 0;
-        store = new PrefixedStore(host.stateStore, StorageFormat.getGroupPrefix(group.id, generation));
+        store = new PrefixedStore(host.stateStore, StorageFormat.getGroupPrefix(group.id));
         machine = host.machineFactory.open(group.id, store, group);
+        host.turns.requestApply(group);
         group.requestFlush();
     }
 
@@ -98,6 +125,7 @@ final class Applier {
     int applyEntries(int maxCount, long deadlineMs) {
         reportLeadership();
         int count = 0;
+        long byteCount = 0;
         while (appliedIndex < group.state.commitIndex && machine != null && !paused && !rebuildRequested) {
             if (count == maxCount || (count > 0 && host.scheduler.getNowMs() >= deadlineMs)) {
                 if (count < maxCount) {
@@ -106,11 +134,22 @@ final class Applier {
                 host.turns.requestApply(group);
                 break;
             }
-            applyNextEntry(machine);
+            ByteString payload = reader.findPayload(appliedIndex + 1);
+            if (payload == null || !applyNextEntry(machine, payload)) {
+                break;
+            }
+            byteCount += Payloads.getCostBytes(payload);
             count++;
         }
+        if (count > 0) {
+            host.flusher.recordApplied(group, byteCount);
+            reader.releaseThrough(appliedIndex);
+        }
         if (group.getLeaderRole() == null) {
-            group.log.releaseCacheThrough(appliedIndex);
+            // A backlog is read from the disk, so that it cannot take the cache from other groups.
+            boolean large =
+                    group.log.getUnappliedBytes() > host.options.limits().cacheBytes() / 4;
+            group.log.releaseCacheThrough(large && (paused || isBehind()) ? Long.MAX_VALUE : appliedIndex);
         } else {
             group.requestFlush();
         }
@@ -146,60 +185,84 @@ final class Applier {
     void saveState() {
         if (savedIndex != appliedIndex && machine != null) {
             machine.saveChanges();
-            writeCheckpointRecord();
+            saveRecord(null);
         }
     }
 
-    /** Switches to the keys of the next generation, which hold the state at {@code applied}. */
-    void installSnapshot(RaftAppliedState applied) {
+    /**
+     * Deletes the state, and moves the applied index to a snapshot at {@code applied}. A log that holds that entry may
+     * have later ones that were acknowledged, so it stays. Any other is emptied in memory, and the result is true.
+     */
+    boolean discardState(RaftAppliedState applied) {
         closeMachine();
-        StorageFormat.deleteGeneration(host.stateStore, group.id, generation);
-        generation = StorageFormat.getNextGeneration(generation);
+        StorageFormat.deleteRows(host.stateStore, group.id);
+        boolean logReplaced = !group.log.contains(applied.getIndex(), applied.getTerm());
+        if (logReplaced) {
+            group.log.resetTo(applied);
+        } else {
+            group.log.skipEntries(appliedIndex + 1, applied.getIndex());
+        }
         appliedIndex = applied.getIndex();
-        group.state.commitIndex = appliedIndex;
-        group.log.resetTo(applied);
-        writeCheckpointRecord();
-        openMachine();
+        group.state.commitIndex = Math.max(group.state.commitIndex, appliedIndex);
+        if (hasState) {
+            hasState = false;
+            host.machineFactory.onMissingState(group.id, group);
+        }
+        return logReplaced;
     }
 
-    private void applyNextEntry(StateMachine target) {
+    /** Records the applied index. With a {@code rebuild}, the group's keys are only part of the state at that index. */
+    void saveRecord(@Nullable RaftRebuild rebuild) {
+        savedIndex = appliedIndex;
+        RaftCheckpoint.Builder checkpoint = RaftCheckpoint.newBuilder()
+                .setFormatVersion(StorageFormat.VERSION)
+                .setApplied(getAppliedState())
+                .setCurrentTerm(group.getTerm());
+        if (rebuild != null) {
+            checkpoint.setRebuild(rebuild);
+        }
+        host.stateStore.put(
+                StorageFormat.getCheckpointKey(group.id), checkpoint.build().toByteArray());
+    }
+
+    private boolean isPausedForLong() {
+        return !hasUsableState() || reader.isHung() || (paused && host.getNowMs() - pauseStartMs >= MAX_PAUSE_MS);
+    }
+
+    private boolean hasBacklog() {
+        return appliedIndex < group.state.commitIndex
+                && group.log.getUnappliedBytes() > host.options.limits().backlogBytes() / 2;
+    }
+
+    /** Returns false if the machine is not prepared for the entry. */
+    private boolean applyNextEntry(StateMachine target, ByteString payload) {
         long index = appliedIndex + 1;
-        ByteString payload = group.log.getPayload(index);
         if (!Payloads.isCommand(payload)) {
             markApplied(index, payload);
             group.log.memberships.removeSuperseded(index);
             reportLeadership();
-            return;
+            return true;
         }
         Leader leader = group.getLeaderRole();
         Object context = leader == null ? null : leader.getContext(index);
         ByteString command = Payloads.getBody(payload);
         // Set first, so that a call of resume() within prepare() is not lost.
         paused = true;
-        if (target.prepare(index, command, context)) {
-            paused = false;
-            markApplied(index, payload);
-            target.apply(index, group.log.getTerm(index), command, context);
-        } else if (pausedIndex != index) {
-            pausedIndex = index;
-            pauseStartMs = host.getNowMs();
+        if (!target.prepare(index, command, context)) {
+            if (pausedIndex != index) {
+                pausedIndex = index;
+                pauseStartMs = host.getNowMs();
+            }
+            return false;
         }
+        paused = false;
+        markApplied(index, payload);
+        target.apply(index, group.log.getTerm(index), command, context);
+        return true;
     }
 
     private void markApplied(long index, ByteString payload) {
         appliedIndex = index;
         group.log.markApplied(payload);
-        host.checkpointer.recordApplied(payload);
-    }
-
-    private void writeCheckpointRecord() {
-        savedIndex = appliedIndex;
-        RaftCheckpoint checkpoint = RaftCheckpoint.newBuilder()
-                .setFormatVersion(StorageFormat.VERSION)
-                .setGeneration(generation)
-                .setApplied(getAppliedState())
-                .setCurrentTerm(group.getTerm())
-                .build();
-        host.stateStore.put(StorageFormat.getCheckpointKey(group.id), checkpoint.toByteArray());
     }
 }

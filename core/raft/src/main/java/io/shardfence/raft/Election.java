@@ -164,7 +164,7 @@ final class Election {
         return group.recovery.isComplete()
                 && (group.getVoters().contains(host.nodeId) || preVoteCount >= LEARNER_DELAY_PRE_VOTES)
                 && unsyncedVoteCount == 0
-                && !group.snapshotReceiver.isInstalling()
+                && !group.snapshotReceiver.isReplacingLog()
                 && !host.declinesLeadership();
     }
 

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftAppendReply;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftProgress;
 
 /** Accepts the leader's entries, and acknowledges them with at most one reply in each turn. */
 final class Follower {
@@ -31,7 +33,9 @@ final class Follower {
         replyDue = false;
     }
 
-    void onAppend(int peer, long term, RaftAppend append) {
+    void onAppend(int peer, RaftMessage message) {
+        long term = message.getTerm();
+        RaftAppend append = message.getAppend();
         if (term < group.getTerm()) {
             sendReply(peer, RaftAppendReply.newBuilder().setRejected(true));
             return;
@@ -43,8 +47,11 @@ final class Follower {
         group.setLeader(peer);
         heardSinceAudit = true;
         readSequence = Math.max(readSequence, append.getReadSequence());
+        if (message.hasRetention()) {
+            group.retention.setNeeds(message.getRetention());
+        }
         RaftLog log = group.log;
-        if (group.snapshotReceiver.isInstalling()) {
+        if (group.snapshotReceiver.isReplacingLog()) {
             requestReply();
         } else if (append.getPreviousIndex() < log.getBaseIndex()
                 || log.contains(append.getPreviousIndex(), append.getPreviousTerm())) {
@@ -84,7 +91,10 @@ final class Follower {
             group.send(
                     group.getLeader(),
                     Lane.CONTROL,
-                    group.createMessage().setFollowerCommitIndex(group.state.commitIndex));
+                    group.createMessage()
+                            .setFollowerCommitIndex(group.state.commitIndex)
+                            .setProgress(describeProgress())
+                            .setRetention(group.retention.getNeeds()));
         }
         heardSinceAudit = false;
     }
@@ -101,7 +111,7 @@ final class Follower {
         }
         // Compacted entries are committed, so the leader has them too.
         receivedIndex = Math.max(receivedIndex, Math.max(index, log.getBaseIndex()));
-        group.compactor.markUnneeded(append.getRetainedIndex());
+        group.snapshotReceiver.onLogMatch();
         epoch = Math.max(epoch, append.getEpoch());
         group.commitThrough(Math.min(append.getCommitIndex(), receivedIndex));
         if (append.getNeedsReply() || (append.getPayloadsCount() > 0 && index <= log.getDurableIndex())) {
@@ -112,6 +122,9 @@ final class Follower {
     private void rejectAppend(int peer, RaftAppend append) {
         host.hitProbe(RaftProbe.APPEND_REJECTED);
         checkUncommitted(append.getPreviousIndex());
+        if (append.getStartsAtBase()) {
+            group.snapshotReceiver.onLogGap(append.getPreviousIndex());
+        }
         RaftLog log = group.log;
         long hintIndex =
                 Math.max(log.getBaseIndex(), log.findLastIndex(append.getPreviousIndex(), append.getPreviousTerm()));
@@ -138,13 +151,26 @@ final class Follower {
 
     private void sendReply(int peer, RaftAppendReply.Builder reply) {
         reply.setReadSequence(readSequence)
-                .setAppliedIndex(group.applier.getAppliedIndex())
-                .setFlushedIndex(group.compactor.getFlushedIndex())
                 .setRecovering(!group.recovery.hasEnoughAnswers())
                 .setRecoveryComplete(group.recovery.isComplete());
         group.send(
                 peer,
                 group.getAppendLane(),
-                group.createMessageWithIncarnations().setAppendReply(reply));
+                group.createMessageWithIncarnations()
+                        .setProgress(describeProgress())
+                        .setAppendReply(reply));
+    }
+
+    private RaftProgress describeProgress() {
+        boolean behind = group.applier.isBehind();
+        return RaftProgress.newBuilder()
+                .setAppliedIndex(group.applier.getAppliedIndex())
+                .setFlushedIndex(group.retention.getFlushedIndex())
+                .setLacksState(!group.applier.hasState())
+                .setNeedsSnapshot(group.snapshotReceiver.needsSnapshot())
+                .setBehind(behind)
+                .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes())
+                .setThrottling(group.snapshotReceiver.isOutrunByWrites())
+                .build();
     }
 }

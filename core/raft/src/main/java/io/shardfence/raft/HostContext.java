@@ -27,13 +27,13 @@ final class HostContext {
     final PeerMonitor peers;
     final Pacer pacer;
     final TableTransfers transfers;
-    final Checkpointer checkpointer;
+    final StateFlusher flusher;
 
     private final long startTimeMs;
 
+    DiskBudget budget;
     long appendedBytes;
     long electionCount;
-    int outgoingSnapshotCount;
     boolean shuttingDown;
 
     HostContext(
@@ -58,7 +58,8 @@ final class HostContext {
         peers = new PeerMonitor(this);
         pacer = new Pacer(scheduler);
         transfers = new TableTransfers(environment, stateStore.getTableFiles(), pacer, peers::getGroupPeers);
-        checkpointer = new Checkpointer(this);
+        flusher = new StateFlusher(this);
+        budget = computeBudget();
     }
 
     /** Returns the time for all timeouts, which excludes this process's own pauses. */
@@ -86,7 +87,20 @@ final class HostContext {
         environment.tracer().hitProbe(probe);
     }
 
+    boolean isCoordinator() {
+        return groups.containsKey(Groups.COORDINATOR);
+    }
+
+    void updateBudget() {
+        budget = computeBudget();
+        logStore.setByteLimit(budget.liveMemberBytes() + budget.flushBytes());
+    }
+
+    private DiskBudget computeBudget() {
+        return DiskBudget.compute(options.limits(), stateStore.getDiskUsage(), logStore.getByteCount());
+    }
+
     private int getTimeFactor() {
-        return groups.containsKey(Groups.COORDINATOR) ? 1 : options.shardTimeoutFactor();
+        return isCoordinator() ? 1 : options.shardTimeoutFactor();
     }
 }

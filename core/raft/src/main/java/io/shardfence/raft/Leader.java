@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppendReply;
 import io.shardfence.protocol.wire.RaftMembership;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftProgress;
 import io.shardfence.protocol.wire.RaftSignal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -32,6 +34,8 @@ final class Leader {
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private final Stopwatch quorumLoss = new Stopwatch();
     private long lastEpoch;
+    private boolean fullLogNeeded;
+    private boolean throttled;
 
     Leader(RaftGroup group, HostContext host) {
         this.group = group;
@@ -94,6 +98,33 @@ final class Leader {
         return replicator != null && replicator.isCaughtUp();
     }
 
+    /**
+     * Returns whether {@code node} is caught up, and has applied the newest membership. A replica that has only logged an
+     * entry may lack a table file that it names, and so cannot replace one that holds the file.
+     */
+    boolean hasAppliedMembership(int node) {
+        long index = group.log.memberships.getLatest().getIndex();
+        Replicator replicator = replicators.get(node);
+        if (replicator == null) {
+            return node == host.nodeId && group.applier.getAppliedIndex() >= index;
+        }
+        boolean applied = replicator.getProgress().getAppliedIndex() >= index;
+        if (!applied && replicator.isCaughtUp()) {
+            replicator.requestProbe();
+        }
+        return applied && replicator.isCaughtUp();
+    }
+
+    /** Returns whether proposals must wait, because the log would outgrow a member that needs it. */
+    boolean isThrottled() {
+        return throttled;
+    }
+
+    /** Returns whether no quorum can commit without a voter whose log is full. */
+    boolean needsFullLog() {
+        return fullLogNeeded;
+    }
+
     long getMinimum(ToLongFunction<Replicator> getValue) {
         long minimum = Long.MAX_VALUE;
         for (Replicator replicator : replicators.values()) {
@@ -118,17 +149,21 @@ final class Leader {
     }
 
     /** Returns false if {@code node} is not a member. */
-    boolean onAudit(int node, long followerCommitIndex) {
-        if (followerCommitIndex < group.state.commitIndex) {
-            requestProbe(node);
+    boolean onAudit(int node, RaftMessage audit) {
+        Replicator replicator = replicators.get(node);
+        if (replicator != null
+                && (audit.getFollowerCommitIndex() < group.state.commitIndex
+                        || !audit.getProgress().equals(replicator.getProgress())
+                        || !audit.getRetention().equals(group.retention.getNeeds()))) {
+            replicator.requestProbe();
         }
-        return replicators.containsKey(node);
+        return replicator != null;
     }
 
-    void onAppendReply(int node, RaftAppendReply reply) {
+    void onAppendReply(int node, RaftAppendReply reply, RaftProgress progress) {
         Replicator replicator = replicators.get(node);
         if (replicator != null) {
-            replicator.onReply(reply);
+            replicator.onReply(reply, progress);
             advanceCommitIndex();
             group.requestFlush();
         }
@@ -150,8 +185,8 @@ final class Leader {
     void flush() {
         // Until an entry of this term commits, the commit index may be behind that of an earlier leader.
         reads.startRound(Math.max(firstIndex, group.state.commitIndex));
-        group.compactor.markUnneeded(
-                Math.min(group.compactor.getFlushedIndex(), getMinimum(Replicator::getFlushedIndex)));
+        group.retention.updateNeeds(this);
+        updateFlowControl();
         for (Replicator replicator : replicators.values()) {
             replicator.flush();
         }
@@ -170,6 +205,12 @@ final class Leader {
         boolean waiting = false;
         for (Replicator replicator : replicators.values()) {
             waiting |= replicator.onTick();
+        }
+        if (replicators.values().stream().anyMatch(Replicator::isReadHung)) {
+            // A transfer would need the same entries.
+            LOG.warn("node {} resigns from group {}: it cannot read its log", host.nodeId, group.id);
+            group.forgetLeader();
+            return false;
         }
         if (Quorums.hasQuorum(group.getVoters(), this::isResponsive)) {
             quorumLoss.reset();
@@ -192,14 +233,27 @@ final class Leader {
     /** Hands over to a voter that has applied more, if applying cannot go on here. Returns whether it is blocked. */
     private boolean handOverIfBlocked() {
         Applier applier = group.applier;
-        if (applier.isBlockedForLong() && transfer.mayStartAutomatically()) {
+        if (applier.isUnfitToLead() && transfer.mayStartAutomatically()) {
             long ownIndex = applier.hasUsableState() ? applier.getAppliedIndex() : -1;
-            if (!transfer.startToBestVoter(voter -> replicators.get(voter).getAppliedIndex() > ownIndex)) {
+            if (!transfer.startToBestVoter(
+                    voter -> replicators.get(voter).getProgress().getAppliedIndex() > ownIndex)) {
                 // An idle follower reports its applied index only on request.
                 replicators.values().forEach(Replicator::requestProbe);
             }
         }
         return applier.isBlocked();
+    }
+
+    private void updateFlowControl() {
+        boolean anyLogFull = false;
+        boolean anyThrottling = false;
+        for (Replicator replicator : replicators.values()) {
+            anyLogFull |= replicator.isResponsive() && replicator.getProgress().getLogFull();
+            anyThrottling |=
+                    replicator.isResponsive() && replicator.getProgress().getThrottling();
+        }
+        fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
+        throttled = fullLogNeeded || anyThrottling;
     }
 
     private void removeContextsBefore(long index) {
@@ -208,7 +262,7 @@ final class Leader {
         }
     }
 
-    private long getQuorumValue(long ownValue, ToLongFunction<Replicator> getValue) {
+    long getQuorumValue(long ownValue, ToLongFunction<Replicator> getValue) {
         return Quorums.getQuorumValue(
                 group.getVoters(),
                 voter -> voter == host.nodeId ? ownValue : getValue.applyAsLong(replicators.get(voter)));

@@ -73,7 +73,7 @@ final class MemberProbes {
             return ReplicaState.REPLICA_STATE_SHUTTING_DOWN;
         } else if (host.peers.isDiskNearlyFull(node)) {
             return ReplicaState.REPLICA_STATE_DISK_FULL;
-        } else if (group.snapshotSender.isSendingTo(node)) {
+        } else if (replicator != null && replicator.getProgress().getNeedsSnapshot()) {
             return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
         } else if (replicator != null && !replicator.isRecoveryComplete()) {
             return ReplicaState.REPLICA_STATE_RECOVERING;

@@ -35,7 +35,9 @@ final class MembershipDriver {
                 && group.getVoters().contains(host.nodeId)) {
             RaftMembership latest = group.log.memberships.getLatest();
             if (target.isInEffect(latest)) {
-                repeatMembership();
+                if (Quorums.hasQuorum(group.getVoters(), leader::hasAppliedMembership)) {
+                    repeatMembership();
+                }
             } else if (!target.isSupersededBy(latest)) {
                 proposeNextChange(group.getVoters(), target.voters());
             }
@@ -65,7 +67,7 @@ final class MembershipDriver {
     }
 
     private void promoteLearner(List<Integer> voters, List<Integer> learners) {
-        learners.stream().filter(leader::isCaughtUp).findFirst().ifPresent(learner -> {
+        learners.stream().filter(leader::hasAppliedMembership).findFirst().ifPresent(learner -> {
             host.hitProbe(RaftProbe.LEARNER_PROMOTED);
             List<Integer> newVoters = new ArrayList<>(voters);
             newVoters.add(learner);
@@ -79,8 +81,7 @@ final class MembershipDriver {
         surplus.sort(Comparator.comparing(leader::isResponsive));
         for (int voter : surplus) {
             List<Integer> remaining = subtractNodes(voters, List.of(voter));
-            if (voter != host.nodeId
-                    && Quorums.hasQuorum(remaining, node -> node == host.nodeId || leader.isCaughtUp(node))) {
+            if (voter != host.nodeId && Quorums.hasQuorum(remaining, leader::hasAppliedMembership)) {
                 host.hitProbe(RaftProbe.VOTER_REMOVED);
                 proposeMembership(remaining, learners);
                 return true;

@@ -30,24 +30,24 @@ final class MessageDispatcher {
         long term = message.getTerm();
         Leader leader = term == group.getTerm() ? group.getLeaderRole() : null;
         switch (message.getBodyCase()) {
-            case APPEND -> group.follower.onAppend(peer, term, message.getAppend());
+            case APPEND -> group.follower.onAppend(peer, message);
             case APPEND_REPLY -> {
                 if (leader != null) {
-                    leader.onAppendReply(peer, message.getAppendReply());
+                    leader.onAppendReply(peer, message.getAppendReply(), message.getProgress());
                 }
             }
             case VOTE_REQUEST -> group.election.onVoteRequest(peer, term, message.getVoteRequest());
             case VOTE_REPLY -> group.election.onVoteReply(peer, message.getVoteReply());
             case SIGNAL -> onSignal(peer, term, message.getSignal());
             case FOLLOWER_COMMIT_INDEX -> {
-                if (leader == null || !leader.onAudit(peer, message.getFollowerCommitIndex())) {
+                if (leader == null || !leader.onAudit(peer, message)) {
                     host.outbox.add(peer, Lane.CONTROL, createResignation(message));
                 }
             }
             case RECOVERY_REQUEST -> group.recovery.onRequest(peer, message.getRecoveryRequest());
             case RECOVERY_REPLY -> group.recovery.onReply(peer, message.getRecoveryReply());
-            case SNAPSHOT_PAGE -> group.snapshotReceiver.onPage(peer, message.getSnapshotPage());
-            case SNAPSHOT_REPLY -> group.snapshotSender.onReply(peer, message.getSnapshotReply());
+            case SNAPSHOT_REQUEST -> group.snapshotSender.onRequest(peer, message.getSnapshotRequest());
+            case SNAPSHOT_REPLY -> group.snapshotReceiver.onReply(peer, message.getSnapshotReply());
             case BODY_NOT_SET -> {}
         }
     }

@@ -29,8 +29,8 @@ final class Payloads {
         return payload.byteAt(0) == TYPE_COMMAND;
     }
 
-    static boolean isMembership(ByteString payload) {
-        return payload.byteAt(0) == TYPE_MEMBERSHIP;
+    static boolean isMembership(byte tag) {
+        return tag == TYPE_MEMBERSHIP;
     }
 
     static ByteString getBody(ByteString payload) {

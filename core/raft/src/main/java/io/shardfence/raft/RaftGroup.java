@@ -26,7 +26,7 @@ final class RaftGroup implements Replica {
     final HardState state;
     final RaftLog log;
     final Applier applier;
-    final LogCompactor compactor;
+    final LogRetention retention;
     final Election election;
     final Follower follower;
     final Recovery recovery;
@@ -47,12 +47,12 @@ final class RaftGroup implements Replica {
         state = new HardState(stored);
         log = new RaftLog(id, host);
         applier = new Applier(this, host, checkpoint);
-        compactor = new LogCompactor(this, host);
+        retention = new LogRetention(this, host, checkpoint.getApplied().getIndex());
         election = new Election(this, host);
         follower = new Follower(this, host);
         recovery = new Recovery(this, host);
         snapshotSender = new SnapshotSender(this, host);
-        snapshotReceiver = new SnapshotReceiver(this, host);
+        snapshotReceiver = new SnapshotReceiver(this, host, checkpoint.getRebuild());
         dispatcher = new MessageDispatcher(this, host);
     }
 
@@ -63,7 +63,7 @@ final class RaftGroup implements Replica {
         boolean commitIndexValid = log.contains(storedState.getCommitIndex(), storedState.getCommitTerm());
         state.commitIndex = Math.max(applied.getIndex(), commitIndexValid ? storedState.getCommitIndex() : 0);
         state.initialized &= log.getLastIndex() > 0;
-        // The checkpoint may be ahead of the log store.
+        // The state store may be ahead of the log store.
         long term = Math.max(checkpoint.getCurrentTerm(), log.getLastPosition().term());
         if (term > state.term) {
             state.term = term;
@@ -93,11 +93,9 @@ final class RaftGroup implements Replica {
     }
 
     void start() {
-        snapshotReceiver.deleteStagedKeys();
-        compactor.start();
         recovery.start();
-        applier.openMachine();
-        host.turns.requestApply(this);
+        applier.start();
+        snapshotReceiver.start();
     }
 
     void close() {
@@ -105,6 +103,7 @@ final class RaftGroup implements Replica {
         closed = true;
         election.cancel();
         snapshotSender.closeAll();
+        snapshotReceiver.close();
         log.releaseCacheThrough(Long.MAX_VALUE);
         applier.closeMachine();
     }
@@ -138,6 +137,7 @@ final class RaftGroup implements Replica {
         if (leaderRole == null
                 || isTransferring()
                 || !applier.hasUsableState()
+                || leaderRole.isThrottled()
                 || command.size() > MAX_COMMAND_BYTES
                 || log.getUnappliedBytes() >= MAX_UNAPPLIED_BYTES) {
             return false;
@@ -215,17 +215,17 @@ final class RaftGroup implements Replica {
 
     @Override
     public long getDurableAppliedIndex() {
-        return compactor.getFlushedIndex();
+        return retention.getFlushedIndex();
     }
 
     @Override
     public long getRetainedIndex() {
-        return compactor.getRetainedIndex();
+        return log.getBaseIndex();
     }
 
     @Override
     public void requestStateFlush() {
-        host.checkpointer.requestSoon();
+        host.flusher.requestSoon();
     }
 
     boolean isMembershipCommitted() {
@@ -252,6 +252,9 @@ final class RaftGroup implements Replica {
     void becomeLeader() {
         LOG.debug("node {} leads group {} in term {}", host.nodeId, id, state.term);
         host.electionCount++;
+        if (!applier.hasState()) {
+            host.hitProbe(RaftProbe.ELECTED_WITHOUT_STATE);
+        }
         setLeader(host.nodeId);
         leaderRole = new Leader(this, host);
         leaderRole.start();
@@ -359,7 +362,6 @@ final class RaftGroup implements Replica {
         } else if (!closed) {
             follower.flush();
         }
-        snapshotSender.flush();
     }
 
     /** Returns whether the group needs the next tick even if nothing happens until then. */
@@ -373,7 +375,7 @@ final class RaftGroup implements Replica {
 
     /** Runs about once a second, also on idle groups. */
     void onAudit() {
-        compactor.compact();
+        retention.compactLog();
         if (leaderRole == null) {
             follower.onAudit();
         }

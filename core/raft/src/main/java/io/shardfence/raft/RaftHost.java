@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of all Raft groups in one process. It performs no I/O itself, and is confined to one thread. */
@@ -58,17 +60,20 @@ public final class RaftHost {
             group.restoreLog(stored, storedState, checkpoint);
             host.groups.put(group.id, group);
         }
-        // These groups were removed after the last checkpoint.
-        checkpoints.keySet().forEach(group -> StorageFormat.deleteGroup(host.stateStore, group));
+        // These groups were removed after the last flush.
+        Stream.concat(checkpoints.keySet().stream(), StorageFormat.listGroupsWithRows(host.stateStore).stream())
+                .filter(group -> !hasGroup(group))
+                .forEach(group -> StorageFormat.deleteGroup(host.stateStore, group));
+        host.updateBudget();
         copyGroups().forEach(RaftGroup::start);
-        host.checkpointer.start();
+        host.flusher.scheduleNextFlush();
         lastAuditMs = host.getNowMs();
         runTick();
     }
 
     /** Returns the bytes that precede every key of {@code group} in the state store, on each of its replicas. */
     public static byte[] getGroupPrefix(int group) {
-        return StorageFormat.getGroupPrefix(group, 0);
+        return StorageFormat.getGroupPrefix(group);
     }
 
     public boolean hasGroup(int group) {
@@ -157,6 +162,14 @@ public final class RaftHost {
                 .toList();
     }
 
+    /** Describes the replicas that need a snapshot. Until it is complete, each counts as an empty disk. */
+    public List<RebuildStatus> describeRebuilds() {
+        return host.groups.values().stream()
+                .filter(group -> group.snapshotReceiver.needsSnapshot())
+                .map(group -> group.snapshotReceiver.describeRebuild())
+                .toList();
+    }
+
     /** Describes the members of each group that this process leads, from their recent traffic. */
     public List<GroupHealth> describeLedGroups() {
         return host.groups.values().stream()
@@ -190,18 +203,18 @@ public final class RaftHost {
         copyGroups().forEach(group -> group.recovery.trustDisk());
     }
 
-    /** Returns this node's unreplicated store, which is durable at checkpoints. It may be used before {@link #start}. */
+    /** Returns this node's unreplicated store, which is durable after a flush. It may be used before {@link #start}. */
     public KeyValueStore getNodeStore() {
         return nodeStore;
     }
 
-    public void requestCheckpoint() {
-        host.checkpointer.request();
+    public void requestFlush() {
+        host.flusher.request();
     }
 
     /** Runs {@code onDurable} when everything applied or written to the node store so far is durable. */
-    public void requestCheckpoint(Runnable onDurable) {
-        host.checkpointer.request(onDurable);
+    public void requestFlush(Runnable onDurable) {
+        host.flusher.request(onDurable);
     }
 
     /** Returns the elections that this process has won since it started, leader transfers included. */
@@ -255,9 +268,10 @@ public final class RaftHost {
         boolean heartbeatDue = tickCount++ % TICKS_PER_HEARTBEAT == 0;
         host.peers.onTick(heartbeatDue);
         host.turns.tickActiveGroups();
-        host.checkpointer.onTick();
+        host.flusher.onTick();
         if (heartbeatDue && host.getNowMs() - lastAuditMs >= AUDIT_INTERVAL_MS) {
             lastAuditMs = host.getNowMs();
+            host.updateBudget();
             copyGroups().forEach(RaftGroup::onAudit);
         }
     }

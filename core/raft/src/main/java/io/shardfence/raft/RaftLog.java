@@ -5,6 +5,7 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftMembership;
+import org.jspecify.annotations.Nullable;
 
 /** One group's log. It holds the entries after {@code baseIndex}, and knows the term of that index too. */
 final class RaftLog {
@@ -28,7 +29,7 @@ final class RaftLog {
         terms.reset(0, 0);
     }
 
-    /** Joins the stored log to the checkpoint. If they do not connect, the checkpoint wins. */
+    /** Joins the stored log to the stored state. If they do not connect, the state wins. */
     void restore(LogStore.RecoveredLog stored, RaftAppliedState applied) {
         resetTo(applied);
         long[] storedTerms = stored.terms();
@@ -47,13 +48,15 @@ final class RaftLog {
         }
         for (int position = 0; position < storedTerms.length; position++) {
             long index = firstIndex + position;
-            if (index <= applied.getIndex()) {
-                terms.append(index, storedTerms[position]);
-            } else {
-                indexEntry(storedTerms[position], host.logStore.read(groupId, index));
+            terms.append(index, storedTerms[position]);
+            if (index > applied.getIndex() && Payloads.isMembership(stored.tags()[position])) {
+                addMembership(host.logStore.read(groupId, index));
             }
         }
+        lastIndex = firstIndex + storedTerms.length - 1;
         durableIndex = lastIndex;
+        cache.reset(lastIndex + 1);
+        unappliedBytes = host.logStore.getPayloadByteCount(groupId, applied.getIndex() + 1, lastIndex + 1);
     }
 
     long getBaseIndex() {
@@ -102,16 +105,13 @@ final class RaftLog {
         return Math.min(Math.min(maxIndex, lastIndex), terms.findLastIndex(term));
     }
 
-    boolean isCached(long index) {
-        return cache.contains(index);
+    long getTruncationCount() {
+        return truncationCount;
     }
 
-    ByteString getPayload(long index) {
-        if (cache.contains(index)) {
-            return cache.get(index);
-        }
-        host.hitProbe(RaftProbe.ENTRY_READ_FROM_DISK);
-        return host.logStore.read(groupId, index);
+    @Nullable
+    ByteString findCachedPayload(long index) {
+        return cache.contains(index) ? cache.get(index) : null;
     }
 
     /** Writes the entry at {@code index}, and discards all later ones. */
@@ -121,7 +121,13 @@ final class RaftLog {
         }
         host.logStore.append(groupId, index, term, payload);
         host.appendedBytes += Payloads.getCostBytes(payload);
-        indexEntry(term, payload);
+        lastIndex = index;
+        terms.append(index, term);
+        cache.append(payload);
+        unappliedBytes += payload.size();
+        if (Payloads.isMembership(LogStore.getTag(payload))) {
+            addMembership(payload);
+        }
     }
 
     /** Returns the task to run when a sync that starts now has completed. */
@@ -139,14 +145,20 @@ final class RaftLog {
         unappliedBytes -= payload.size();
     }
 
+    /** Counts the entries from {@code firstIndex} through {@code index} as applied, because a snapshot includes them. */
+    void skipEntries(long firstIndex, long index) {
+        unappliedBytes -= host.logStore.getPayloadByteCount(groupId, firstIndex, index + 1);
+        cache.releaseThrough(index);
+        memberships.removeSuperseded(index);
+    }
+
     void releaseCacheThrough(long index) {
         cache.releaseThrough(index);
     }
 
-    /** Discards the entries up to {@code index}, which a durable checkpoint must include. */
+    /** Discards the entries up to {@code index}, which must be flushed. */
     void compactThrough(long index) {
         if (index > baseIndex) {
-            host.hitProbe(RaftProbe.LOG_COMPACTED);
             baseIndex = index;
             terms.removeBefore(index);
             cache.releaseThrough(index);
@@ -167,28 +179,21 @@ final class RaftLog {
         host.peers.invalidateMembers();
     }
 
-    /** Empties the stored log, once the checkpoint at the base index is durable. */
+    /** Empties the stored log, once the base index is flushed. */
     void resetStore() {
         host.logStore.reset(groupId, baseIndex + 1);
         durableIndex = baseIndex;
     }
 
-    private void indexEntry(long term, ByteString payload) {
-        lastIndex++;
-        terms.append(lastIndex, term);
-        cache.append(payload);
-        unappliedBytes += payload.size();
-        if (Payloads.isMembership(payload)) {
-            memberships.add(Protos.parse(RaftMembership.parser(), Payloads.getBody(payload)));
-            host.peers.invalidateMembers();
-        }
+    private void addMembership(ByteString payload) {
+        memberships.add(Protos.parse(RaftMembership.parser(), Payloads.getBody(payload)));
+        host.peers.invalidateMembers();
     }
 
     private void removeAfter(long index) {
         host.hitProbe(RaftProbe.LOG_TRUNCATED);
-        for (; lastIndex > index; lastIndex--) {
-            unappliedBytes -= getPayload(lastIndex).size();
-        }
+        unappliedBytes -= host.logStore.getPayloadByteCount(groupId, index + 1, lastIndex + 1);
+        lastIndex = index;
         durableIndex = Math.min(durableIndex, index);
         truncationCount++;
         terms.removeAfter(index);

@@ -76,8 +76,8 @@ public interface Replica {
 
     /**
      * Returns the index up to which this replica no longer keeps entries, or anything that they name, for any member. It
-     * is the lowest durable applied index of the members, unless the disk budget has raised it, and is never above {@link
-     * #getDurableAppliedIndex}. It may be lower after a restart.
+     * is the lowest durable applied index of the members, unless the disk budget has raised it, which it does only as far
+     * as a quorum has flushed. It is never above {@link #getDurableAppliedIndex}, and may be lower after a restart.
      */
     long getRetainedIndex();
 

@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftAppendReply;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftProgress;
+import io.shardfence.protocol.wire.RaftRetention;
 import java.util.ArrayDeque;
 
 /** The leader's view of one follower, and the pipelined stream of entries to it. */
@@ -21,6 +24,7 @@ final class Replicator {
     private final RaftGroup group;
     private final HostContext host;
     private final RaftLog log;
+    private final EntryReader reader;
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private final Stopwatch stall = new Stopwatch();
     private final Stopwatch silence = new Stopwatch();
@@ -29,10 +33,9 @@ final class Replicator {
     private long epoch;
     private long nextIndex;
     private long matchIndex;
-    private long appliedIndex;
-    private long flushedIndex;
+    private RaftProgress progress;
     private long sentCommitIndex;
-    private long sentRetainedIndex;
+    private RaftRetention sentRetention = RaftRetention.getDefaultInstance();
     private long sentReadSequence;
     private long acknowledgedReadSequence;
     private int retryCount;
@@ -52,10 +55,6 @@ final class Replicator {
     private boolean keepsPace;
 
     private long lagTargetIndex;
-    /** The log after {@code snapshotIndex} is kept until the follower reaches {@code pinEndIndex}. */
-    private long snapshotIndex;
-
-    private long pinEndIndex;
 
     Replicator(int node, Leader leader, RaftGroup group, HostContext host) {
         this.node = node;
@@ -63,6 +62,12 @@ final class Replicator {
         this.group = group;
         this.host = host;
         log = group.log;
+        reader = new EntryReader(group, host, group::requestFlush);
+        // Until it reports, the follower is assumed to need the whole log, and counts as a replica without state.
+        progress = RaftProgress.newBuilder()
+                .setFlushedIndex(log.getBaseIndex())
+                .setLacksState(true)
+                .build();
         epoch = leader.createEpoch();
         nextIndex = log.getLastIndex() + 1;
         lagTargetIndex = log.getLastIndex();
@@ -73,12 +78,8 @@ final class Replicator {
         return counts ? matchIndex : 0;
     }
 
-    long getAppliedIndex() {
-        return appliedIndex;
-    }
-
-    long getFlushedIndex() {
-        return flushedIndex;
+    RaftProgress getProgress() {
+        return progress;
     }
 
     long getCountedReadSequence() {
@@ -94,17 +95,33 @@ final class Replicator {
     }
 
     boolean isCaughtUp() {
-        return recoveryComplete && isResponsive() && (keepsPace || matchIndex >= group.state.commitIndex);
+        return recoveryComplete
+                && isResponsive()
+                && !progress.getBehind()
+                && !progress.getNeedsSnapshot()
+                && (keepsPace || matchIndex >= group.state.commitIndex);
     }
 
-    /** Returns the highest base index that lets this follower go on without a snapshot. */
-    long getNeededBaseIndex() {
-        return isResponsive() && matchIndex >= log.getBaseIndex() ? matchIndex : Long.MAX_VALUE;
+    boolean isReadHung() {
+        return reader.isHung();
     }
 
-    /** Returns the highest base index that does not make the snapshot sent to this follower useless. */
-    long getPinnedBaseIndex() {
-        return matchIndex < pinEndIndex && isResponsive() ? Math.max(snapshotIndex, matchIndex) : Long.MAX_VALUE;
+    boolean acceptsEntries() {
+        return isResponsive() && !progress.getLogFull();
+    }
+
+    /** Returns the index up to which the follower needs no entry. An absent one that is behind the log needs none. */
+    long getUnneededIndex() {
+        long index = progress.getFlushedIndex();
+        return !isResponsive() && Math.max(index, matchIndex) < log.getBaseIndex() ? Long.MAX_VALUE : index;
+    }
+
+    long getUnneededIndexIfLive() {
+        return acceptsEntries() ? progress.getFlushedIndex() : Long.MAX_VALUE;
+    }
+
+    long getDurableStateIndex() {
+        return progress.getLacksState() ? 0 : progress.getFlushedIndex();
     }
 
     void requestProbe() {
@@ -112,10 +129,9 @@ final class Replicator {
         group.requestFlush();
     }
 
-    void onReply(RaftAppendReply reply) {
+    void onReply(RaftAppendReply reply, RaftProgress reportedProgress) {
         retryCount = 0;
-        appliedIndex = Math.max(appliedIndex, reply.getAppliedIndex());
-        flushedIndex = Math.max(flushedIndex, reply.getFlushedIndex());
+        progress = reportedProgress;
         recoveryComplete |= reply.getRecoveryComplete();
         if (!reply.getRecovering()) {
             counts = true;
@@ -139,14 +155,8 @@ final class Replicator {
         if (!host.peers.isAlive(node)) {
             return;
         }
-        while (canSendEntries()) {
-            boolean cached = log.isCached(nextIndex);
+        while (canSendEntries() && reader.findPayload(nextIndex) != null) {
             sendEntries();
-            if (!cached) {
-                // Reading the disk blocks the thread, so the rest waits for the next turn.
-                group.requestFlush();
-                break;
-            }
         }
         // Coordinator followers apply at once. On shards the next append carries the commit index, or else a tick.
         boolean commitUrgent = commitDue || group.id == Groups.COORDINATOR;
@@ -165,9 +175,6 @@ final class Replicator {
         long nowMs = host.getNowMs();
         long roundTripMs = host.peers.getRoundTripMs(node);
         measureLag(nowMs, roundTripMs);
-        if (group.snapshotSender.isSendingTo(node)) {
-            pinEndIndex = log.getLastIndex();
-        }
         boolean commitUnsent = hasUnsentIndexes();
         if (commitUnsent && !sentSinceTick) {
             commitDue = true;
@@ -176,6 +183,7 @@ final class Replicator {
         sentSinceTick = false;
         if (recoveryComplete
                 && !probing
+                && !progress.getBehind()
                 && matchIndex == log.getLastIndex()
                 && acknowledgedReadSequence >= sentReadSequence) {
             stall.reset();
@@ -226,14 +234,13 @@ final class Replicator {
         matchIndex = Math.max(0, Math.min(matchIndex, index - 1));
         inFlight.clear();
         inFlightBytes = 0;
-        if (nextIndex <= log.getBaseIndex() && group.snapshotSender.start(node)) {
-            snapshotIndex = group.applier.getAppliedIndex();
-            pinEndIndex = log.getLastIndex();
-        }
     }
 
     private boolean canSendEntries() {
         if (nextIndex > log.getLastIndex() || nextIndex <= log.getBaseIndex()) {
+            return false;
+        }
+        if (progress.getLogFull() && !leader.needsFullLog()) {
             return false;
         }
         if (inFlightBytes >= host.options.limits().windowBytes()) {
@@ -251,17 +258,21 @@ final class Replicator {
         RaftAppend.Builder append = createAppend(nextIndex - 1).setEntryTerm(term);
         int byteCount = 0;
         for (; nextIndex <= lastIndex && byteCount < maxBytes; nextIndex++) {
-            ByteString payload = log.getPayload(nextIndex);
+            ByteString payload = reader.findPayload(nextIndex);
+            if (payload == null) {
+                break;
+            }
             append.addPayloads(payload);
             byteCount += Payloads.getCostBytes(payload);
         }
+        reader.releaseThrough(nextIndex - 1);
         inFlight.add(new InFlight(nextIndex - 1, byteCount));
         inFlightBytes += byteCount;
         sendAppend(append);
     }
 
     private boolean hasUnsentIndexes() {
-        return sentCommitIndex < group.state.commitIndex || sentRetainedIndex < group.compactor.getUnneededIndex();
+        return sentCommitIndex < group.state.commitIndex || !sentRetention.equals(group.retention.getNeeds());
     }
 
     private boolean needsReply() {
@@ -273,20 +284,24 @@ final class Replicator {
                 .setPreviousIndex(previousIndex)
                 .setPreviousTerm(log.getTerm(previousIndex))
                 .setCommitIndex(group.state.commitIndex)
-                .setRetainedIndex(group.compactor.getUnneededIndex())
+                .setStartsAtBase(previousIndex == log.getBaseIndex())
                 .setEpoch(epoch)
                 .setReadSequence(leader.reads.getSequence())
                 .setNeedsReply(needsReply());
     }
 
     private void sendAppend(RaftAppend.Builder append) {
+        RaftMessage.Builder message = group.createMessage().setAppend(append);
+        if (probeDue || !sentRetention.equals(group.retention.getNeeds())) {
+            sentRetention = group.retention.getNeeds();
+            message.setRetention(sentRetention);
+        }
         sentCommitIndex = append.getCommitIndex();
-        sentRetainedIndex = append.getRetainedIndex();
         sentReadSequence = append.getReadSequence();
         sentSinceTick = true;
         probeDue = false;
         commitDue = false;
-        group.send(node, group.getAppendLane(), group.createMessage().setAppend(append));
+        group.send(node, group.getAppendLane(), message);
     }
 
     private record InFlight(long lastIndex, int byteCount) {}

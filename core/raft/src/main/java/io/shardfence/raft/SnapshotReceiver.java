@@ -1,163 +1,339 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.env.KeyValueStore;
-import io.shardfence.protocol.env.Lane;
-import io.shardfence.protocol.wire.RaftAppliedState;
-import io.shardfence.protocol.wire.RaftSnapshotPage;
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.RaftRebuild;
+import io.shardfence.protocol.wire.RaftSnapshotOpen;
 import io.shardfence.protocol.wire.RaftSnapshotReply;
+import io.shardfence.protocol.wire.RaftSnapshotRequest;
+import io.shardfence.protocol.wire.RebuildReason;
+import io.shardfence.protocol.wire.RebuildStatus;
+import io.shardfence.protocol.wire.RebuildWait;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages a snapshot under the group's next generation while the old state stays in use. The switch is one record in the
- * state store, so a crash leaves either state whole. The log is replaced only once that record is durable.
+ * Rebuilds a replica from a member's snapshot. The old state is discarded first, so the disk never holds both, and only for
+ * a later one that is durable on that member. The log goes on from the snapshot's index while the rows arrive, so no other
+ * replica has to keep it. See journal/rebuild-by-tables.md.
  */
 final class SnapshotReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
-    private static final int CREDIT_PAGE_COUNT = 16;
-    /** Another sender, such as a new leader, may replace a transfer that was silent for this long. */
-    private static final long REPLACEMENT_TIMEOUT_MS = 2_000;
+    private static final int MAX_ACTIVE_GROUPS_PER_HOST = 8;
+    private static final long RETRY_MS = 100;
+    /** The source flushes its store before it offers. */
+    private static final long OFFER_TIMEOUT_MS = 30_000;
 
-    private static final long TIMEOUT_MS = 30_000;
+    private static final long REPLY_TIMEOUT_MS = 2_000;
 
     private final RaftGroup group;
     private final HostContext host;
-    private @Nullable Transfer transfer;
-    private boolean installing;
+    private Phase phase = Phase.IDLE;
+    /** The present or last transfer, as of its offer. */
+    private RaftRebuild record;
 
-    SnapshotReceiver(RaftGroup group, HostContext host) {
+    private @Nullable IncomingSnapshot snapshot;
+    /** A committed entry that the leader has discarded and that this log lacks, or 0. */
+    private long missingIndex;
+
+    private boolean replacingLog;
+    private int attemptCount;
+    private long requestStartMs;
+    private long lastHeardMs;
+    private long nextRequestMs = Long.MIN_VALUE;
+
+    private enum Phase {
+        IDLE,
+        REQUESTING,
+        /** Waits for a flush, because ingested rows may become durable before the record that explains them. */
+        DISCARDING,
+        RECEIVING,
+        INSTALLING
+    }
+
+    SnapshotReceiver(RaftGroup group, HostContext host, RaftRebuild storedRecord) {
         this.group = group;
         this.host = host;
+        record = storedRecord;
     }
 
-    /** Returns whether the state was switched but is not yet durable, so that the log must not be written. */
-    boolean isInstalling() {
-        return installing;
-    }
-
-    void deleteStagedKeys() {
-        StorageFormat.deleteGeneration(host.stateStore, group.id, getStagingGeneration());
-    }
-
-    void onPage(int peer, RaftSnapshotPage page) {
-        if (page.hasState() && shouldAccept(peer, page)) {
-            abortTransfer();
-            transfer = new Transfer(peer, page);
-            group.requestFlush();
+    void start() {
+        if (!group.applier.hasState()) {
+            host.hitProbe(RaftProbe.STARTED_WITHOUT_STATE);
+            requestStartMs = host.getNowMs();
+            host.stateStore.deleteRange(record.getNextKey().toByteArray(), StorageFormat.getGroupEnd(group.id));
+            startReceiving();
         }
-        RaftSnapshotReply.Builder reply = RaftSnapshotReply.newBuilder().setTransferId(page.getTransferId());
-        Transfer current = transfer;
-        if (current == null || current.id != page.getTransferId()) {
-            reply.setEnded(true);
-        } else {
-            continueTransfer(current, page, reply);
+    }
+
+    boolean needsSnapshot() {
+        return !group.applier.hasUsableState() || isBehindLog();
+    }
+
+    /** Returns whether the log was emptied in memory only, so that it must not be written. */
+    boolean isReplacingLog() {
+        return replacingLog;
+    }
+
+    boolean isOutrunByWrites() {
+        return snapshot != null && snapshot.isOutrunByWrites();
+    }
+
+    RebuildStatus describeRebuild() {
+        RebuildStatus.Builder status =
+                RebuildStatus.newBuilder().setGroup(group.id).setReason(getReason());
+        if (phase == Phase.IDLE || phase == Phase.REQUESTING) {
+            boolean queued = !hasFreeSlot() || getMaxRowByteCount() < Long.MAX_VALUE;
+            return status.setWait(queued ? RebuildWait.REBUILD_WAIT_OTHER_REBUILDS : RebuildWait.REBUILD_WAIT_SOURCE)
+                    .build();
         }
-        group.send(peer, Lane.BULK, group.createMessage().setSnapshotReply(reply));
+        long ingestedByteCount = phase == Phase.INSTALLING ? record.getRowByteCount() : 0;
+        return status.setSource(record.getSource())
+                .setWait(snapshot == null ? RebuildWait.REBUILD_WAIT_DISK : snapshot.getWait())
+                .setReceivedByteCount(snapshot == null ? ingestedByteCount : snapshot.getReceivedByteCount())
+                .setTotalByteCount(record.getRowByteCount())
+                .setThrottlingWrites(isOutrunByWrites())
+                .build();
+    }
+
+    void onLogGap(long index) {
+        missingIndex = Math.max(missingIndex, index);
+        group.requestFlush();
+        if (phase == Phase.IDLE) {
+            requestSnapshot();
+        }
+    }
+
+    void onLogMatch() {
+        missingIndex = 0;
+    }
+
+    void onReply(int node, RaftSnapshotReply reply) {
+        if (phase == Phase.IDLE || reply.getTransferId() != record.getTransferId()) {
+            if (!reply.getEnded()) {
+                sendRequest(
+                        node,
+                        RaftSnapshotRequest.newBuilder()
+                                .setTransferId(reply.getTransferId())
+                                .setEnd(true));
+            }
+            return;
+        }
+        lastHeardMs = host.getNowMs();
+        if (reply.getEnded() && (phase == Phase.REQUESTING || phase == Phase.RECEIVING)) {
+            abandonTransfer();
+        } else if (phase == Phase.REQUESTING && reply.hasState()) {
+            onOffer(reply);
+        } else if (snapshot != null) {
+            snapshot.onTables(reply.getTablesList());
+        }
     }
 
     /** Returns whether another tick is needed. */
     boolean onTick() {
-        if (transfer != null && host.getNowMs() - transfer.lastHeardMs >= TIMEOUT_MS) {
-            abortTransfer();
+        if (phase == Phase.IDLE) {
+            requestSnapshot();
+        } else if (phase == Phase.REQUESTING) {
+            superviseRequest();
+        } else if (snapshot != null && (isBehindLog() || snapshot.isSourceLost())) {
+            abandonTransfer();
+        } else if (snapshot != null) {
+            snapshot.onTick();
         }
-        return transfer != null;
+        return needsSnapshot() || phase != Phase.IDLE;
     }
 
-    private boolean shouldAccept(int peer, RaftSnapshotPage header) {
-        if (group.state.commitIndex >= header.getRequiredIndex() || !isUseful(header.getState())) {
-            return false;
+    void close() {
+        if (phase != Phase.IDLE) {
+            endTransfer(Phase.IDLE);
         }
-        if (transfer == null) {
-            return true;
-        }
-        return transfer.id != header.getTransferId()
-                && (transfer.sender == peer
-                        || !host.peers.isAlive(transfer.sender)
-                        || host.getNowMs() - transfer.lastHeardMs >= REPLACEMENT_TIMEOUT_MS);
     }
 
-    /** A log that holds the snapshot's last entry may have later ones that were acknowledged, so it must stay. */
-    private boolean isUseful(RaftAppliedState state) {
-        return !installing
-                && group.getLeaderRole() == null
-                && state.getIndex() > group.state.commitIndex
-                && !group.log.contains(state.getIndex(), state.getTerm());
+    private boolean isBehindLog() {
+        return missingIndex > group.state.commitIndex;
     }
 
-    private void continueTransfer(Transfer current, RaftSnapshotPage page, RaftSnapshotReply.Builder reply) {
-        current.lastHeardMs = host.getNowMs();
-        if (current.nextSequence < page.getAcknowledgedSequence()) {
-            // A late copy of page 0 restarted this transfer, and the sender cannot go back that far.
-            reply.setEnded(true);
-            abortTransfer();
-        } else if (page.getPoll()) {
-            reply.setRewind(current.nextSequence < page.getSequence());
-        } else if (page.getSequence() == current.nextSequence) {
-            current.nextSequence++;
-            for (int index = 0; index < page.getKeysCount(); index++) {
-                current.store.put(
-                        page.getKeys(index).toByteArray(), page.getValues(index).toByteArray());
-            }
-            if (page.getLast()) {
-                reply.setEnded(true);
-                installSnapshot(current);
-            }
+    private RebuildReason getReason() {
+        if (!group.applier.hasState()) {
+            return record.getReason();
+        } else if (!group.applier.hasUsableState()) {
+            return RebuildReason.REBUILD_REASON_UNUSABLE_STATE;
         }
-        boolean congested = host.stateStore.isCongested() || host.checkpointer.isBehind();
-        reply.setNextSequence(current.nextSequence)
-                .setCreditSequence(current.nextSequence + (congested ? 0 : CREDIT_PAGE_COUNT));
+        return group.applier.getAppliedIndex() <= 1
+                ? RebuildReason.REBUILD_REASON_EMPTY_REPLICA
+                : RebuildReason.REBUILD_REASON_BEHIND_LOG;
     }
 
-    private void installSnapshot(Transfer completed) {
-        if (!isUseful(completed.state)) {
-            abortTransfer();
+    /** Of all states the latest durable one is never discarded, because none is offered that is later still. */
+    private long getRequiredIndex() {
+        return Math.max(missingIndex, group.applier.getAppliedIndex() + (group.applier.hasState() ? 1 : 0));
+    }
+
+    /** Large snapshots arrive one after the other, which keeps the log that each accumulates short. */
+    private long getMaxRowByteCount() {
+        long tableBytes = host.budget.tableBytes();
+        boolean busy = group.applier.hasState()
+                && countActiveReceivers(other -> other.record.getRowByteCount() > tableBytes) > 0;
+        return busy ? tableBytes : Long.MAX_VALUE;
+    }
+
+    private boolean hasFreeSlot() {
+        return countActiveReceivers(other -> true) < MAX_ACTIVE_GROUPS_PER_HOST;
+    }
+
+    private long countActiveReceivers(Predicate<SnapshotReceiver> filter) {
+        return host.groups.values().stream()
+                .map(other -> other.snapshotReceiver)
+                .filter(other -> other.phase != Phase.IDLE && (other.snapshot == null || !other.snapshot.isStalled()))
+                .filter(filter)
+                .count();
+    }
+
+    /** Asks the members in turn. The leader is first, because its state is the latest. */
+    private void requestSnapshot() {
+        if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
             return;
         }
+        List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
+        nodes.addAll(group.getMembers());
+        nodes.addAll(group.state.contacts);
+        List<Integer> sources = nodes.stream()
+                .distinct()
+                .filter(node -> node != 0 && node != host.nodeId && host.peers.isAlive(node))
+                .toList();
+        if (!sources.isEmpty()) {
+            phase = Phase.REQUESTING;
+            record = RaftRebuild.newBuilder()
+                    .setReason(getReason())
+                    .setSource(sources.get(Math.floorMod(attemptCount++, sources.size())))
+                    .setTransferId(host.environment.random().nextLong())
+                    .build();
+            requestStartMs = host.getNowMs();
+            lastHeardMs = requestStartMs;
+            superviseRequest();
+        }
+    }
+
+    private void superviseRequest() {
+        long nowMs = host.getNowMs();
+        long roundTripMs = host.peers.getRoundTripMs(record.getSource());
+        if (!needsSnapshot()
+                || !host.peers.isAlive(record.getSource())
+                || nowMs - lastHeardMs >= REPLY_TIMEOUT_MS + 4 * roundTripMs
+                || nowMs - requestStartMs >= OFFER_TIMEOUT_MS) {
+            abandonTransfer();
+        } else if (nowMs >= nextRequestMs) {
+            nextRequestMs = nowMs + RETRY_MS + 2 * roundTripMs;
+            sendRequest(
+                    record.getSource(),
+                    RaftSnapshotRequest.newBuilder()
+                            .setTransferId(record.getTransferId())
+                            .setOpen(RaftSnapshotOpen.newBuilder()
+                                    .setRequiredIndex(getRequiredIndex())
+                                    .setMaxRowByteCount(getMaxRowByteCount())));
+        }
+    }
+
+    private void onOffer(RaftSnapshotReply offer) {
+        long index = offer.getState().getIndex();
+        if (!needsSnapshot() || index < getRequiredIndex() || offer.getRowByteCount() > getMaxRowByteCount()) {
+            abandonTransfer();
+            return;
+        }
+        phase = Phase.DISCARDING;
+        record = record.toBuilder()
+                .setReason(getReason())
+                .setNextKey(ByteString.copyFrom(StorageFormat.getGroupPrefix(group.id)))
+                .setRowByteCount(offer.getRowByteCount())
+                .setWriteBudgetBytes(offer.getWriteBudgetBytes())
+                .build();
         LOG.info(
-                "node {} installs a snapshot of group {} at index {}",
+                "node {} rebuilds group {} from node {}: index={} estimated_bytes={} reason={}",
                 host.nodeId,
                 group.id,
-                completed.state.getIndex());
-        host.hitProbe(RaftProbe.SNAPSHOT_INSTALLED);
-        transfer = null;
-        installing = true;
+                record.getSource(),
+                index,
+                record.getRowByteCount(),
+                record.getReason());
+        if (group.getLeaderRole() != null) {
+            // A state machine leads a term at most once.
+            group.forgetLeader();
+        }
         group.election.closeBallots();
-        group.applier.installSnapshot(completed.state);
-        host.checkpointer.request(() -> {
-            installing = false;
+        group.snapshotSender.closeAll();
+        replacingLog = group.applier.discardState(offer.getState());
+        group.applier.saveRecord(record);
+        runWhenFlushed(this::onStateDiscarded);
+    }
+
+    private void onStateDiscarded() {
+        if (replacingLog) {
+            replacingLog = false;
+            group.log.resetStore();
+            group.onLogDurable();
+        } else {
+            host.hitProbe(RaftProbe.SNAPSHOT_KEPT_LOG);
+        }
+        startReceiving();
+    }
+
+    private void startReceiving() {
+        phase = Phase.RECEIVING;
+        snapshot = new IncomingSnapshot(record, group, host, this::installSnapshot);
+        snapshot.onTick();
+        group.requestFlush();
+    }
+
+    private void installSnapshot() {
+        endTransfer(Phase.INSTALLING);
+        group.applier.saveRecord(null);
+        runWhenFlushed(() -> {
+            LOG.info("node {} has rebuilt group {} in {} ms", host.nodeId, group.id, host.getNowMs() - requestStartMs);
+            host.hitProbe(RaftProbe.SNAPSHOT_INSTALLED);
+            phase = Phase.IDLE;
+            attemptCount = 0;
+            group.applier.openMachine();
+            group.follower.requestReply();
+        });
+    }
+
+    private void abandonTransfer() {
+        if (phase == Phase.RECEIVING) {
+            LOG.info(
+                    "node {} abandons the snapshot of group {} from node {}",
+                    host.nodeId,
+                    group.id,
+                    record.getSource());
+            host.hitProbe(RaftProbe.SNAPSHOT_ABANDONED);
+        }
+        endTransfer(Phase.IDLE);
+    }
+
+    private void endTransfer(Phase nextPhase) {
+        phase = nextPhase;
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+        sendRequest(
+                record.getSource(),
+                RaftSnapshotRequest.newBuilder()
+                        .setTransferId(record.getTransferId())
+                        .setEnd(true));
+    }
+
+    private void runWhenFlushed(Runnable task) {
+        host.flusher.request(() -> {
             if (!group.isClosed()) {
-                group.log.resetStore();
-                group.onLogDurable();
+                task.run();
             }
         });
     }
 
-    private void abortTransfer() {
-        if (transfer != null) {
-            host.hitProbe(RaftProbe.SNAPSHOT_ABANDONED);
-            transfer = null;
-            deleteStagedKeys();
-        }
-    }
-
-    private int getStagingGeneration() {
-        return StorageFormat.getNextGeneration(group.applier.getGeneration());
-    }
-
-    private final class Transfer {
-        final int sender;
-        final long id;
-        final RaftAppliedState state;
-        final KeyValueStore store =
-                new PrefixedStore(host.stateStore, StorageFormat.getGroupPrefix(group.id, getStagingGeneration()));
-        long nextSequence = 1;
-        long lastHeardMs = host.getNowMs();
-
-        Transfer(int sender, RaftSnapshotPage header) {
-            this.sender = sender;
-            id = header.getTransferId();
-            state = header.getState();
-        }
+    private void sendRequest(int node, RaftSnapshotRequest.Builder request) {
+        group.send(node, group.getAppendLane(), group.createMessage().setSnapshotRequest(request));
     }
 }

@@ -29,18 +29,26 @@ public interface StateMachine {
      */
     void saveChanges();
 
+    /** Estimates the size of the stored keys and values. With 0, a rebuild shows no total and never slows writes. */
+    default long getRowByteCount() {
+        return 0;
+    }
+
     /**
      * Reports a change of {@link Replica#isLeader}, {@link Replica#getLeader} or {@link Replica#isTransferring}. A loss
      * of leadership is always reported before a later gain. After a loss, unapplied proposals may or may not commit.
      */
     void onLeadershipChange();
 
-    /** The group was removed, or a snapshot replaces this instance by a new one. */
+    /** The group was removed, or its state is discarded for a snapshot, after which a new instance is opened. */
     void close();
 
     /** Restores state machines. */
     interface Factory {
         /** {@code store} is private to the group, and empty for a new one. */
         StateMachine open(int group, KeyValueStore store, Replica replica);
+
+        /** {@code replica} has discarded its state, or has started without one. It has no machine until its rebuild ends. */
+        default void onMissingState(int group, Replica replica) {}
     }
 }

@@ -4,6 +4,8 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,7 +17,6 @@ final class StorageFormat {
     private static final byte NODE_SPACE = 0;
     private static final byte CHECKPOINT_SPACE = 1;
     private static final byte GROUP_SPACE = 2;
-    private static final int GENERATION_COUNT = 64;
 
     private StorageFormat() {}
 
@@ -34,26 +35,23 @@ final class StorageFormat {
         return new byte[] {CHECKPOINT_SPACE, (byte) (group >> Byte.SIZE), (byte) group};
     }
 
-    static byte[] getGroupPrefix(int group, int generation) {
-        return new byte[] {GROUP_SPACE, (byte) (group >> Byte.SIZE), (byte) group, (byte) generation};
+    /** It is the same on all replicas, so one table file serves them all. */
+    static byte[] getGroupPrefix(int group) {
+        return new byte[] {GROUP_SPACE, (byte) (group >> Byte.SIZE), (byte) group, 0};
     }
 
-    /** Returns the first key after those of {@code generation}. */
-    static byte[] getGroupEnd(int group, int generation) {
-        return getGroupPrefix(group, generation + 1);
+    /** Returns the first key after those of {@code group}. */
+    static byte[] getGroupEnd(int group) {
+        return getGroupPrefix(group + 1);
     }
 
-    static int getNextGeneration(int generation) {
-        return (generation + 1) % GENERATION_COUNT;
-    }
-
-    static void deleteGeneration(StateStore store, int group, int generation) {
-        deleteIfPresent(store, getGroupPrefix(group, generation), getGroupEnd(group, generation));
+    static void deleteRows(StateStore store, int group) {
+        store.deleteRange(getGroupPrefix(group), getGroupEnd(group));
     }
 
     static void deleteGroup(StateStore store, int group) {
         store.delete(getCheckpointKey(group));
-        deleteIfPresent(store, getGroupPrefix(group, 0), getGroupPrefix(group, GENERATION_COUNT));
+        deleteRows(store, group);
     }
 
     /** Returns the checkpoint record of each group. */
@@ -62,21 +60,29 @@ final class StorageFormat {
         store.scan(new byte[] {CHECKPOINT_SPACE}, new byte[] {GROUP_SPACE}, (key, value) -> {
             RaftCheckpoint checkpoint = Protos.parse(RaftCheckpoint.parser(), value);
             checkVersion(checkpoint.getFormatVersion());
-            checkpoints.put((int) ByteBuffer.wrap(key).getShort(1), checkpoint);
+            if (checkpoint.getGeneration() != 0) {
+                throw new IllegalStateException("the keys of group " + decodeGroup(key) + " have generation "
+                        + checkpoint.getGeneration() + ", but this build reads only migrated ones, of generation 0");
+            }
+            checkpoints.put(decodeGroup(key), checkpoint);
             return true;
         });
         return checkpoints;
     }
 
-    /** Checks first, because every range deletion slows later reads. */
-    private static void deleteIfPresent(StateStore store, byte[] start, byte[] end) {
-        boolean[] found = {false};
-        store.scan(start, end, (key, value) -> {
-            found[0] = true;
-            return false;
-        });
-        if (found[0]) {
-            store.deleteRange(start, end);
-        }
+    /** Returns the groups that have keys. Ingested rows may be durable although the group's record is not. */
+    static List<Integer> listGroupsWithRows(StateStore store) {
+        List<Integer> groups = new ArrayList<>();
+        int previousCount;
+        do {
+            previousCount = groups.size();
+            byte[] start = previousCount == 0 ? getGroupPrefix(0) : getGroupEnd(groups.get(previousCount - 1));
+            store.scan(start, getGroupEnd(MAX_GROUP), (key, value) -> !groups.add(decodeGroup(key)));
+        } while (groups.size() > previousCount);
+        return groups;
+    }
+
+    private static int decodeGroup(byte[] key) {
+        return ByteBuffer.wrap(key).getShort(1);
     }
 }

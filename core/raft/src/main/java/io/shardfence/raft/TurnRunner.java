@@ -7,6 +7,7 @@ final class TurnRunner {
     private static final int MAX_APPLIED_ENTRIES_PER_TURN = 4_096;
     private static final int MAX_APPLIED_ENTRIES_PER_GROUP = 64;
     private static final long MAX_APPLY_DURATION_MS = 3;
+    private static final long STALL_POLL_INTERVAL_MS = 5;
 
     private final HostContext host;
     private final DeferredTask task;
@@ -15,6 +16,7 @@ final class TurnRunner {
     private final GroupQueue activeGroups = new GroupQueue();
     private boolean running;
     private boolean continuationScheduled;
+    private boolean stallPollScheduled;
     private int applyBudget;
 
     TurnRunner(HostContext host) {
@@ -56,11 +58,19 @@ final class TurnRunner {
             activeGroups.add(group);
             group.flush();
         });
-        host.checkpointer.startIfDue();
+        host.flusher.onTurnEnd();
         host.outbox.flush();
         host.syncer.flush();
         running = false;
-        if (!continuationScheduled && (!changedGroups.isEmpty() || canApply() || host.checkpointer.isPreparing())) {
+        boolean applicable = canApply();
+        if (!applicable && !applicableGroups.isEmpty() && !stallPollScheduled) {
+            stallPollScheduled = true;
+            host.scheduler.schedule(STALL_POLL_INTERVAL_MS, () -> {
+                stallPollScheduled = false;
+                request();
+            });
+        }
+        if (!continuationScheduled && (applicable || !changedGroups.isEmpty())) {
             // A timer, unlike a deferred task, is certain to let new input in first.
             continuationScheduled = true;
             host.scheduler.schedule(0, () -> {
@@ -71,7 +81,7 @@ final class TurnRunner {
     }
 
     private boolean canApply() {
-        return !applicableGroups.isEmpty() && !host.checkpointer.isBehind();
+        return !applicableGroups.isEmpty() && !host.stateStore.isWriteStalled();
     }
 
     private void applyEntries() {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 final class DigestMachine implements StateMachine {
     private static final byte[] SUMMARY_KEY = {};
     private static final int ROW_COUNT = 200;
+    private static final int ROW_BYTES = 18;
 
     final Replica replica;
     long lastIndex;
@@ -67,7 +68,7 @@ final class DigestMachine implements StateMachine {
         lastIndex = index;
         digest = (digest * 31 + term) * 0x9E3779B97F4A7C15L + command.hashCode();
         history.recordApplied(index, digest);
-        byte[] key = {(byte) 0xfe, (byte) (index % ROW_COUNT)};
+        byte[] key = {(byte) 0xfe, 0, 0, 0, 0, (byte) (index % ROW_COUNT)};
         byte[] previous = store.get(key);
         rowSum += digest - (previous == null ? 0 : ByteBuffer.wrap(previous).getLong());
         store.put(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
@@ -86,6 +87,11 @@ final class DigestMachine implements StateMachine {
                     SUMMARY_KEY,
                     summary.putLong(lastIndex).putLong(digest).putLong(rowSum).array());
         }
+    }
+
+    @Override
+    public long getRowByteCount() {
+        return Math.min(lastIndex, ROW_COUNT) * ROW_BYTES;
     }
 
     @Override

@@ -132,13 +132,13 @@ class KnownRaftFaultsTest {
     }
 
     @Test
-    void snapshotThatOutlastsManyCheckpointsIsSentOnce() {
+    void snapshotThatOutlastsManyFlushesIsSentOnce() {
         TestCluster cluster = SnapshotTest.createWithLaggingNode();
         cluster.startLoad(GROUP, 5);
-        cluster.getNode(3).disk.setCongested(true);
+        cluster.getNode(3).disk.setWriteStalled(true);
         cluster.restartNode(3);
-        cluster.scheduler.runFor(50 * RaftLimits.TINY.checkpointIntervalMs());
-        cluster.getNode(3).disk.setCongested(false);
+        cluster.scheduler.runFor(50 * RaftLimits.TINY.flushIntervalMs());
+        cluster.getNode(3).disk.setWriteStalled(false);
         cluster.waitForConvergence(GROUP);
 
         assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED)).isEqualTo(1);

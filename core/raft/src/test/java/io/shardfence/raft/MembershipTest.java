@@ -151,7 +151,7 @@ class MembershipTest {
     static List<RaftMembership> findMemberships(List<RaftMessage> messages) {
         return messages.stream()
                 .flatMap(message -> message.getAppend().getPayloadsList().stream())
-                .filter(Payloads::isMembership)
+                .filter(payload -> Payloads.isMembership(payload.byteAt(0)))
                 .map(payload -> Protos.parse(RaftMembership.parser(), Payloads.getBody(payload)))
                 .distinct()
                 .toList();

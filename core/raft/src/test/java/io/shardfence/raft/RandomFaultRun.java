@@ -3,6 +3,8 @@ package io.shardfence.raft;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftSnapshotPage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,12 +21,13 @@ final class RandomFaultRun {
     final TestCluster cluster;
 
     private final SplittableRandom random;
+    private final SplittableRandom applyingRandom;
     private final List<Integer> groups;
     /** For each group, the nodes that may be members: its target voters, and earlier ones until those are reached. */
     private final Map<Integer, Set<Integer>> hosts = new TreeMap<>();
 
     private final Map<Integer, FakeDisk> oldDisks = new TreeMap<>();
-    /** The one node whose disk is old or empty and has not caught up yet, or 0. */
+    /** The one node whose disk is old, empty or damaged and has not caught up yet, or 0. */
     private int wrongDiskNode;
 
     private boolean loadRunning = true;
@@ -32,6 +35,7 @@ final class RandomFaultRun {
     RandomFaultRun(long seed, RaftOptions options) {
         cluster = new TestCluster(seed, REPLICA_COUNT, options);
         random = cluster.scheduler.createRandom();
+        applyingRandom = new SplittableRandom(seed);
         groups = random.nextBoolean() ? List.of(0, 1) : List.of(0, Groups.COORDINATOR);
     }
 
@@ -44,6 +48,8 @@ final class RandomFaultRun {
         cluster.waitUntil(() -> cluster.nodes.values().stream().allMatch(TestNode::isRecovered));
         cluster.scheduler.repeat(random.nextInt(5, 100), this::issueRequests);
         cluster.scheduler.repeat(200, () -> groups.forEach(this::removeFormerMembers));
+        cluster.scheduler.repeat(applyingRandom.nextInt(100, 2_000), this::injectApplyingFault);
+        cluster.dropMessages(this::loseExportedFile);
         int maxGapMs = 20 << random.nextInt(7);
         for (int count = 0; count < FAULT_COUNT; count++) {
             injectFault(cluster.getNode(random.nextInt(REPLICA_COUNT) + 1));
@@ -57,7 +63,7 @@ final class RandomFaultRun {
     private void issueRequests() {
         for (TestNode node : cluster.nodes.values()) {
             for (int group : groups) {
-                if (loadRunning && node.isRunning() && node.host.hasGroup(group)) {
+                if (loadRunning && node.isRunning() && hasMachine(node, group)) {
                     for (int count = random.nextInt(50) == 0 ? 60 : random.nextInt(3); count > 0; count--) {
                         node.getMachine(group).proposeCommand(random.nextInt(200));
                     }
@@ -92,6 +98,48 @@ final class RandomFaultRun {
         }
     }
 
+    private void injectApplyingFault() {
+        TestNode node = cluster.getNode(applyingRandom.nextInt(REPLICA_COUNT) + 1);
+        int group = groups.get(applyingRandom.nextInt(groups.size()));
+        int durationMs = applyingRandom.nextInt(3_000);
+        if (!loadRunning || !node.isRunning() || !hasMachine(node, group)) {
+            return;
+        }
+        DigestMachine machine = node.getMachine(group);
+        switch (applyingRandom.nextInt(3)) {
+            case 0 -> {
+                machine.prepared = false;
+                node.process.schedule(durationMs, () -> {
+                    machine.prepared = true;
+                    machine.replica.resumeApplying();
+                });
+            }
+            case 1 -> {
+                node.disk.setWriteStalled(true);
+                cluster.scheduler.schedule(durationMs, () -> node.disk.setWriteStalled(false));
+            }
+            default -> {
+                if (claimWrongDisk(node)) {
+                    machine.replica.requestRebuild();
+                }
+            }
+        }
+    }
+
+    /** Sometimes deletes a file that {@code message} offers. It never drops the message. */
+    private boolean loseExportedFile(int sender, int receiver, RaftMessage message) {
+        List<RaftSnapshotPage> tables = message.getSnapshotReply().getTablesList();
+        if (loadRunning && !tables.isEmpty() && applyingRandom.nextInt(100) == 0) {
+            long id = tables.get(tables.size() - 1).getFile().getId();
+            cluster.getNode(sender).stateStore.getTableFiles().delete(id);
+        }
+        return false;
+    }
+
+    private static boolean hasMachine(TestNode node, int group) {
+        return node.host.hasGroup(group) && node.getMachine(group) != null;
+    }
+
     private void crashNode(TestNode node) {
         if (random.nextBoolean()) {
             node.process.crash();
@@ -107,17 +155,25 @@ final class RandomFaultRun {
     }
 
     private void replaceDisk(TestNode node) {
-        if (wrongDiskNode == 0 || wrongDiskNode == node.id || hasCaughtUp(cluster.getNode(wrongDiskNode))) {
-            wrongDiskNode = node.id;
+        if (claimWrongDisk(node)) {
             FakeDisk oldDisk = oldDisks.remove(node.id);
             startNode(node.id, oldDisk != null ? oldDisk : new FakeDisk(cluster.scheduler));
         }
     }
 
+    private boolean claimWrongDisk(TestNode node) {
+        if (wrongDiskNode == 0 || hasCaughtUp(cluster.getNode(wrongDiskNode))) {
+            wrongDiskNode = node.id;
+        }
+        return wrongDiskNode == node.id;
+    }
+
     private boolean hasCaughtUp(TestNode node) {
         return node.isRunning()
                 && node.host.getWaitingReplicas().stream()
-                        .noneMatch(waiting -> hosts.get(waiting.getGroup()).contains(node.id));
+                        .noneMatch(waiting -> hosts.get(waiting.getGroup()).contains(node.id))
+                && node.host.describeRebuilds().stream()
+                        .noneMatch(rebuild -> hosts.get(rebuild.getGroup()).contains(node.id));
     }
 
     private void restartCrashedNodes() {
@@ -203,7 +259,8 @@ final class RandomFaultRun {
             cluster.scheduler.runFor(100);
         }
         cluster.waitForConvergence(group);
-        cluster.waitUntil(
-                () -> cluster.nodes.values().stream().allMatch(node -> node.stateStore.getOpenSnapshotCount() == 0));
+        cluster.waitUntil(() -> cluster.nodes.values().stream()
+                .allMatch(node -> node.stateStore.getOpenSnapshotCount() == 0
+                        && node.stateStore.getTableFiles().getTotalByteCount() == 0));
     }
 }

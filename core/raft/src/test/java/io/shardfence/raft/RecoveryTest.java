@@ -132,7 +132,7 @@ class RecoveryTest {
         cluster.getReplica(3).enterTerm(term + 5);
         cluster.getReplica(3).applier.saveState();
         node.logStore.saveMetadata(GROUP, ByteString.EMPTY);
-        node.host.requestCheckpoint(node.process::crash);
+        node.host.requestFlush(node.process::crash);
         cluster.waitUntil(node.process::isCrashed);
         cluster.restartNode(3);
 
@@ -319,7 +319,7 @@ class RecoveryTest {
         FakeDisk oldDisk = cluster.getNode(2).disk.copy();
         cluster.isolateNodes(3);
         cluster.commitCommands(1);
-        cluster.getNode(1).host.requestCheckpoint(() -> cluster.crashNode(1));
+        cluster.getNode(1).host.requestFlush(() -> cluster.crashNode(1));
         cluster.waitUntil(cluster.getNode(1).process::isCrashed);
         cluster.startNode(2, oldDisk);
         cluster.network.unblockAllLinks();

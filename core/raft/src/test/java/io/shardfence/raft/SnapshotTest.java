@@ -3,9 +3,10 @@ package io.shardfence.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.LinkProfile;
-import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RebuildReason;
+import io.shardfence.protocol.wire.RebuildStatus;
+import io.shardfence.protocol.wire.RebuildWait;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,12 +16,12 @@ class SnapshotTest {
     private static final int GROUP = TestCluster.GROUP;
 
     @Test
-    void idleGroupCompactsItsWholeLogAndRestartsFromCheckpoint() {
+    void idleGroupCompactsItsWholeLogAndRestartsFromItsState() {
         TestCluster cluster = TestCluster.createFormed(3);
         cluster.commitCommands(100);
         RaftLog log = cluster.getReplica(1).log;
         cluster.scheduler.waitUntil(
-                () -> log.getBaseIndex() == log.getLastIndex(), 10 * RaftLimits.DEFAULT.checkpointIntervalMs());
+                () -> log.getBaseIndex() == log.getLastIndex(), 10 * RaftLimits.DEFAULT.flushIntervalMs());
 
         cluster.restartNode(1);
 
@@ -28,11 +29,11 @@ class SnapshotTest {
     }
 
     @Test
-    void processThatNeverLivesForOneCheckpointIntervalStillCheckpoints() {
+    void processThatNeverLivesForOneFlushIntervalStillFlushes() {
         TestCluster cluster = TestCluster.createFormed(3);
         cluster.commitCommands(100);
         cluster.restartNode(3);
-        cluster.scheduler.runFor(RaftLimits.DEFAULT.checkpointIntervalMs() / 5);
+        cluster.scheduler.runFor(RaftLimits.DEFAULT.flushIntervalMs() / 5);
         cluster.restartNode(3);
 
         assertThat(cluster.getMachine(3).lastIndex).isEqualTo(cluster.getMachine(1).lastIndex);
@@ -51,21 +52,26 @@ class SnapshotTest {
         assertThat(cluster.getNode(1).stateStore.getOpenSnapshotCount()).isZero();
     }
 
+    /** The machine checks its rows against its summary whenever it is opened. */
     @Test
     void survivesCrashAtEveryMomentOfTransferAndInstallation() {
-        for (int delayMs = 0; delayMs < 40; delayMs++) {
+        int startCountWithoutState = 0;
+        for (int delayMs = 0; delayMs < 60; delayMs++) {
             TestCluster cluster = createWithLaggingNode();
-            List<RaftMessage> pages = cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotPage());
+            List<RaftMessage> replies =
+                    cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotReply());
             cluster.restartNode(3);
-            cluster.waitUntil(() -> !pages.isEmpty());
-            cluster.getNode(3).host.requestCheckpoint();
+            cluster.waitUntil(() -> !replies.isEmpty());
             cluster.scheduler.runFor(delayMs);
             cluster.restartNode(3);
             cluster.commitCommands(1);
             cluster.waitForConvergence(GROUP);
 
-            assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED)).isPositive();
+            assertThat(cluster.getNode(3).getLastIndex(GROUP))
+                    .isEqualTo(cluster.getNode(1).getLastIndex(GROUP));
+            startCountWithoutState += cluster.getProbeCount(RaftProbe.STARTED_WITHOUT_STATE);
         }
+        assertThat(startCountWithoutState).isBetween(5, 55);
     }
 
     @Test
@@ -79,12 +85,12 @@ class SnapshotTest {
             cluster.commitCommands(50);
         }
         cluster.network.unblockAllLinks();
-        cluster.waitUntil(cluster.getReplica(1).snapshotReceiver::isInstalling);
-        // The hard state becomes durable before the checkpoint does.
+        cluster.waitUntil(cluster.getReplica(1).snapshotReceiver::isReplacingLog);
+        // The hard state becomes durable before the flush does.
         cluster.getReplica(1).saveState(() -> cluster.crashNode(1));
         cluster.waitUntil(cluster.getNode(1).process::isCrashed);
 
-        // Whether the unfinished checkpoint survives is drawn for each copy.
+        // Whether the unfinished flush survives is drawn for each copy.
         List<Long> commitIndexes = new ArrayList<>();
         for (FakeDisk disk :
                 Stream.generate(cluster.getNode(1).disk::copy).limit(16).toList()) {
@@ -97,60 +103,143 @@ class SnapshotTest {
     }
 
     @Test
-    void lateCopyOfFirstPageDoesNotStallTheTransfer() {
+    void lateCopiesOfEveryMessageDoNotRestartTheTransfer() {
         TestCluster cluster = createWithLaggingNode();
-        List<RaftMessage> pages = cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotPage());
-        Runnable stopDropping = cluster.dropMessages(
-                (sender, receiver, message) -> message.getSnapshotPage().getSequence() > 2);
-        cluster.restartNode(3);
-        cluster.waitUntil(() -> pages.size() > 3);
-        cluster.scheduler.runFor(20);
-        RaftMessage header = pages.get(0);
-        RaftMessage.Builder otherHeader = header.toBuilder();
-        otherHeader.getSnapshotPageBuilder().setTransferId(0);
-        cluster.getNode(3)
-                .host
-                .onMessage(
-                        1,
-                        RaftBatch.newBuilder()
-                                .addMessages(otherHeader)
-                                .addMessages(header)
-                                .build());
-        stopDropping.run();
-        cluster.waitForConvergence(GROUP);
+        List<RaftMessage> requests =
+                cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+        List<RaftMessage> replies = cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotReply());
+        startSlowTransfer(cluster);
 
-        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isEqualTo(3);
+        List.copyOf(requests).forEach(request -> cluster.deliverMessage(3, 1, request.toBuilder()));
+        List.copyOf(replies).forEach(reply -> cluster.deliverMessage(1, 3, reply.toBuilder()));
+
+        assertTransferEndsWithoutRestart(cluster);
     }
 
     @Test
-    void congestedReceiverGrantsNoCredit() {
+    void stalledReceiverIngestsNothing() {
         TestCluster cluster = createWithLaggingNode();
-        cluster.getNode(3).disk.setCongested(true);
-        List<RaftMessage> pages = cluster.recordMessages(
-                (sender, receiver, message) -> message.getSnapshotPage().getKeysCount() > 0);
+        cluster.getNode(3).disk.setWriteStalled(true);
         cluster.restartNode(3);
         cluster.scheduler.runFor(40_000);
-        assertThat(pages).isEmpty();
+        assertThat(cluster.getNode(3).stateStore.getKeyCount())
+                .as("only the group's record")
+                .isEqualTo(1);
+        assertThat(getRebuild(cluster).getWait()).isEqualTo(RebuildWait.REBUILD_WAIT_DISK);
 
-        cluster.getNode(3).disk.setCongested(false);
-        cluster.waitForConvergence(GROUP);
+        cluster.getNode(3).disk.setWriteStalled(false);
 
-        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isZero();
+        assertTransferEndsWithoutRestart(cluster);
     }
 
     @Test
     void transferSurvivesChangeOfLeader() {
         TestCluster cluster = createWithLaggingNode();
-        cluster.network.setProfile(1, 3, LinkProfile.LAN.withBytesPerSecond(3_000));
-        List<RaftMessage> pages = cluster.recordMessages(
-                (sender, receiver, message) -> message.getSnapshotPage().getKeysCount() > 0);
-        cluster.restartNode(3);
-        cluster.waitUntil(() -> !pages.isEmpty());
+        startSlowTransfer(cluster);
+
         assertThat(cluster.getReplica(1).stepDown()).isTrue();
+
+        assertTransferEndsWithoutRestart(cluster);
+        assertThat(cluster.waitForLeader().id).isEqualTo(2);
+    }
+
+    @Test
+    void transferResumesAfterAPartition() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+
+        cluster.isolateNodes(3);
+        cluster.scheduler.runFor(8_000);
+        cluster.network.unblockAllLinks();
+
+        assertTransferEndsWithoutRestart(cluster);
+    }
+
+    @Test
+    void transferResumesAfterTheReceiverWasDownForMinutes() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+        cluster.getNode(3).host.requestFlush(() -> cluster.crashNode(3));
+        cluster.scheduler.runFor(120_000);
+
+        cluster.restartNode(3);
+
+        assertThat(getRebuild(cluster).getReceivedByteCount()).isPositive();
+        assertThat(getRebuild(cluster).getReason()).isEqualTo(RebuildReason.REBUILD_REASON_BEHIND_LOG);
+        assertTransferEndsWithoutRestart(cluster);
+    }
+
+    @Test
+    void anotherMemberTakesOverFromADeadSource() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+
+        cluster.crashNode(1);
+        cluster.commitCommands(5);
+        assertThat(cluster.getReplica(3).applier.hasState())
+                .as("it acknowledges without state")
+                .isFalse();
+
+        cluster.waitForConvergence(GROUP);
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isEqualTo(1);
+    }
+
+    @Test
+    void writesAreSlowedUntilATransferThatTheyOutrunEnds() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+        long firstIndex = cluster.getHistory(GROUP).getLastIndex();
+        cluster.scheduler.repeat(5, () -> cluster.getMachine(1).proposeCommand(200));
+
+        cluster.waitUntil(() -> getRebuild(cluster).getThrottlingWrites());
+        cluster.waitUntil(() -> {
+            assertThat(cluster.getReplica(3).log.getUnappliedBytes()).isLessThan(RaftLimits.TINY.backlogBytes());
+            return cluster.getReplica(3).applier.hasState();
+        });
+
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isZero();
+        assertThat(cluster.getHistory(GROUP).getLastIndex()).isGreaterThan(firstIndex + 50);
+    }
+
+    @Test
+    void requestedRebuildOfAnIdleLeaderKeepsItsLogAndRestoresItsRows() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        cluster.commitCommands(100);
+        DigestMachine damaged = cluster.getMachine(1);
+
+        damaged.replica.requestRebuild();
+        assertThat(damaged.replica.isLeader()).isFalse();
         cluster.waitForConvergence(GROUP);
 
+        assertThat(cluster.getMachine(1)).isNotSameAs(damaged);
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_KEPT_LOG)).isEqualTo(1);
+    }
+
+    @Test
+    void replicasThatAllRequestARebuildKeepTheirStates() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        List<Integer> nodes = List.of(1, 2, 3);
+
+        nodes.forEach(node -> cluster.getReplica(node).requestRebuild());
+        cluster.scheduler.runFor(30_000);
+
+        assertThat(nodes).allMatch(node -> cluster.getReplica(node).applier.hasState());
+    }
+
+    @Test
+    void replicaThatIsElectedWithoutStateHandsOver() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+        Runnable stopDropping =
+                cluster.dropMessages((sender, receiver, message) -> receiver == 2 && message.hasAppend());
+        cluster.commitCommands(1);
+
+        cluster.crashNode(1);
+        stopDropping.run();
+
         assertThat(cluster.waitForLeader().id).isEqualTo(2);
-        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isZero();
+        assertThat(cluster.getProbeCount(RaftProbe.ELECTED_WITHOUT_STATE)).isEqualTo(1);
+        assertThat(cluster.getReplica(3).applier.hasState()).isFalse();
     }
 
     @Test
@@ -164,22 +253,40 @@ class SnapshotTest {
     }
 
     @Test
-    void logKeepsTheEntriesThatWereAppliedDuringACheckpoint() {
+    void logKeepsTheEntriesThatWereAppliedDuringAFlush() {
         TestCluster cluster = TestCluster.createFormed(3);
         RaftGroup replica = cluster.getReplica(3);
-        long intervalMs = RaftLimits.DEFAULT.checkpointIntervalMs();
+        long intervalMs = RaftLimits.DEFAULT.flushIntervalMs();
         cluster.getNode(3).disk.stall(20 * intervalMs);
         cluster.commitCommands(5);
         cluster.waitForConvergence(GROUP);
-        long checkpointIndex = replica.applier.getAppliedIndex();
-        Runnable onCheckpointDurable = replica.compactor.prepareCheckpoint();
+        long flushedIndex = replica.applier.getAppliedIndex();
+        Runnable onFlushDurable = replica.retention.prepareFlush();
         cluster.commitCommands(5);
         cluster.waitForConvergence(GROUP);
 
-        onCheckpointDurable.run();
+        onFlushDurable.run();
         cluster.scheduler.runFor(10 * intervalMs);
 
-        assertThat(replica.log.getBaseIndex()).isEqualTo(checkpointIndex);
+        assertThat(replica.log.getBaseIndex()).isEqualTo(flushedIndex);
+    }
+
+    /** Starts node 3, and returns when it has ingested a part of its snapshot from node 1. */
+    static void startSlowTransfer(TestCluster cluster) {
+        cluster.restartNode(3);
+        cluster.getNode(3).host.getPacer().setRateLimit(1_000);
+        cluster.waitUntil(() ->
+                cluster.getMachine(3) == null && cluster.getNode(3).stateStore.getKeyCount() > 30);
+    }
+
+    private static RebuildStatus getRebuild(TestCluster cluster) {
+        return cluster.getNode(3).host.describeRebuilds().get(0);
+    }
+
+    private static void assertTransferEndsWithoutRestart(TestCluster cluster) {
+        cluster.waitForConvergence(GROUP);
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED)).isEqualTo(1);
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isZero();
     }
 
     /** Returns a cluster whose node 3 is down and behind the logs of the others. */

@@ -59,7 +59,9 @@ final class TestCluster implements Tracer {
 
     @Override
     public void hitProbe(Enum<?> probe) {
-        probeCounts.merge((RaftProbe) probe, 1, Integer::sum);
+        if (probe instanceof RaftProbe raftProbe) {
+            probeCounts.merge(raftProbe, 1, Integer::sum);
+        }
     }
 
     int getProbeCount(RaftProbe probe) {
@@ -220,7 +222,8 @@ final class TestCluster implements Tracer {
                 .map(this::getNode)
                 .filter(TestNode::isRunning)
                 .allMatch(node -> node.getReplica(group).recovery.isComplete()
-                        && node.getMachine(group).lastIndex == getHistory(group).getLastIndex()));
+                        && !node.getReplica(group).snapshotReceiver.needsSnapshot()
+                        && node.getLastIndex(group) == getHistory(group).getLastIndex()));
     }
 
     void waitForTargetVoters() {

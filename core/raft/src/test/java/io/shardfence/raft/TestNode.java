@@ -6,12 +6,13 @@ import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Endpoint;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Envelope;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** One process with a {@link RaftHost}, from its start to its crash. */
-final class TestNode implements Endpoint {
+final class TestNode implements Endpoint, StateMachine.Factory {
     final int id;
     final FakeDisk disk;
     final FakeProcess process;
@@ -20,23 +21,40 @@ final class TestNode implements Endpoint {
     final RaftHost host;
 
     private final Map<Integer, DigestMachine> machines = new TreeMap<>();
+    private final Map<Integer, RaftGroup> replicas = new TreeMap<>();
+    private final TestCluster cluster;
 
     TestNode(int id, FakeDisk disk, TestCluster cluster) {
         this.id = id;
         this.disk = disk;
+        this.cluster = cluster;
         process = cluster.scheduler.createProcess();
         process.setStoreWriteCostUs(cluster.getStoreWriteCostUs());
         logStore = new FakeLogStore(disk, process);
         stateStore = new FakeStateStore(disk, process);
         FakePort port = cluster.network.connect(id, process);
         port.addEndpoint(this);
-        StateMachine.Factory factory = (group, store, replica) -> {
-            DigestMachine machine = new DigestMachine(id, store, replica, cluster.getHistory(group));
-            machines.put(group, machine);
-            replica.setTargetMembers(cluster.getTargetVoters(group), cluster.preferredLeader);
-            return machine;
-        };
-        host = new RaftHost(port.createEnvironment(cluster), logStore, stateStore, factory, cluster.options);
+        host = new RaftHost(port.createEnvironment(cluster), logStore, stateStore, this, cluster.options);
+    }
+
+    @Override
+    public StateMachine open(int group, KeyValueStore store, Replica replica) {
+        DigestMachine machine = new DigestMachine(id, store, replica, cluster.getHistory(group));
+        machines.put(group, machine);
+        replicas.put(group, (RaftGroup) replica);
+        replica.setTargetMembers(cluster.getTargetVoters(group), cluster.preferredLeader);
+        return machine;
+    }
+
+    @Override
+    public void onMissingState(int group, Replica replica) {
+        machines.remove(group);
+        replicas.put(group, (RaftGroup) replica);
+    }
+
+    /** Returns the index of the last command that the machine has applied, or 0 if there is no machine. */
+    long getLastIndex(int group) {
+        return machines.containsKey(group) ? getMachine(group).lastIndex : 0;
     }
 
     boolean isRunning() {
@@ -44,24 +62,31 @@ final class TestNode implements Endpoint {
     }
 
     boolean isRecovered() {
-        return isRunning() && host.getWaitingReplicas().isEmpty();
+        return isRunning()
+                && host.getWaitingReplicas().isEmpty()
+                && host.describeRebuilds().isEmpty();
     }
 
     boolean isLeader(int group) {
         return isRunning() && host.hasGroup(group) && getReplica(group).isLeader();
     }
 
+    /** Returns null while the replica has no state. */
     DigestMachine getMachine(int group) {
         return machines.get(group);
     }
 
     RaftGroup getReplica(int group) {
-        return (RaftGroup) getMachine(group).replica;
+        return replicas.get(group);
     }
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        host.onMessage(peer, message.getRaft());
+        if (message.hasTransfer()) {
+            host.getTransfers().onMessage(peer, message.getTransfer());
+        } else {
+            host.onMessage(peer, message.getRaft());
+        }
     }
 
     @Override

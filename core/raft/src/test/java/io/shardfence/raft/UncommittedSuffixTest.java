@@ -7,7 +7,8 @@ import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftMembership;
-import io.shardfence.protocol.wire.RaftSnapshotPage;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftSnapshotReply;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,18 +59,22 @@ class UncommittedSuffixTest {
 
     @Test
     void snapshotOfAPrefixDoesNotDiscardLaterEntries() {
-        RaftSnapshotPage.Builder page = RaftSnapshotPage.newBuilder()
-                .setState(log.describeEntry(commitIndex + 1))
-                .setRequiredIndex(commitIndex + 1)
-                .setSequence(1)
-                .setLast(true);
+        List<RaftMessage> requests =
+                cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+        cluster.dropMessages((sender, receiver, message) -> receiver == 3);
+        follower.requestRebuild();
+        cluster.waitUntil(() -> !requests.isEmpty());
+        RaftSnapshotReply.Builder offer = RaftSnapshotReply.newBuilder()
+                .setTransferId(requests.get(0).getSnapshotRequest().getTransferId())
+                .setState(log.describeEntry(commitIndex + 1));
 
-        cluster.deliverMessage(1, 3, follower.createMessage().setSnapshotPage(page));
+        cluster.deliverMessage(1, 3, follower.createMessage().setSnapshotReply(offer));
 
+        assertThat(follower.applier.hasState()).isFalse();
         assertThat(log.getLastIndex()).isEqualTo(commitIndex + 2);
     }
 
-    /** A crash between a snapshot's checkpoint and the reset of the log store leaves these two. */
+    /** A crash between the flush of a snapshot's index and the reset of the log store leaves these two. */
     @Test
     void restoreDiscardsALogThatContradictsTheCheckpoint() {
         long[] terms =

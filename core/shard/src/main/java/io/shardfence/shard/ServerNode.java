@@ -246,12 +246,12 @@ public final class ServerNode implements Endpoint {
         publishTopology();
         if (unsavedTopologyCount == 0 && !shards.isChangedBy(topology)) {
             shards.applyTopology(topology, raftHost);
-            raftHost.requestCheckpoint();
+            raftHost.requestFlush();
             return;
         }
         // Saved first: a restart with an older topology would delete a replica that this one has created.
         unsavedTopologyCount++;
-        raftHost.requestCheckpoint(() -> {
+        raftHost.requestFlush(() -> {
             unsavedTopologyCount--;
             shards.applyTopology(topology, raftHost);
         });

@@ -105,6 +105,15 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public long getRowByteCount() {
+        return state.getByteCount()
+                + state.getCopies().getAll().stream()
+                        .filter(copy -> !copy.isOutgoing())
+                        .mapToLong(copy -> copy.getByteCount())
+                        .sum();
+    }
+
+    @Override
     public void onLeadershipChange() {
         if (replica.isLeader()) {
             reporter.requestBroadcast();

@@ -65,7 +65,7 @@ public final class FakeLogStore implements LogStore {
     public void readEntries(int group, long firstIndex, int maxBytes, Consumer<List<ByteString>> onPayloads) {
         disk.checkReadable(process);
         List<ByteString> payloads = image.readEntries(group, firstIndex, maxBytes);
-        disk.scheduleTableOperation(process, () -> onPayloads.accept(payloads));
+        disk.scheduleRead(process, () -> onPayloads.accept(payloads));
     }
 
     @Override

@@ -49,7 +49,7 @@ class RegressionTest {
         simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
         simulation.getScheduler().runFor(1_000);
         SimulatedNode follower = findFollower();
-        follower.getRaftHost().requestCheckpoint();
+        follower.getRaftHost().requestFlush();
         simulation.getScheduler().runFor(100);
         NodeFaults.crashNode(follower).run();
         simulation.startCluster();
@@ -79,7 +79,7 @@ class RegressionTest {
     void serverLearnsOfALeaderThatJoinedWhileItWasDown() {
         cluster.addObserver(new NodeProvisioner(cluster));
         SimulatedNode server = cluster.getNode(FIRST_SERVER);
-        server.getRaftHost().requestCheckpoint();
+        server.getRaftHost().requestFlush();
         simulation.getScheduler().runFor(100);
         server.getProcess().crash();
         NodeInfo added = ClusterShape.createNode(100, NodeRole.NODE_ROLE_COORDINATOR).toBuilder()
@@ -115,7 +115,7 @@ class RegressionTest {
         List<Integer> replicas = cluster.getTopology().getShards(0).getTargetReplicasList();
         SimulatedNode stale = cluster.getNode(replicas.get(0));
         SimulatedNode removed = cluster.getNode(replicas.get(2));
-        stale.getRaftHost().requestCheckpoint();
+        stale.getRaftHost().requestFlush();
         simulation.getScheduler().runFor(100);
         stale.getProcess().crash();
         network.addFilter((sender, receiver, lane, message) -> !(message.hasCoordinatorHeartbeat()

@@ -67,7 +67,7 @@ class StatusTruthTest {
     @Test
     void replicaThatIsBeingRebuiltIsNotCountedAndNeedsNoRemedy() {
         runWrites();
-        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> lane != Lane.BULK);
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> lane != Lane.TABLE);
         restartWithEmptyDisks(6);
 
         assertNoSpareReplica("server-6");

@@ -79,7 +79,9 @@ final class WrongDisks {
     }
 
     private boolean isRecovered(SimulatedNode node) {
-        return !node.getDisk().isCorrupt() && node.isRecovered(cluster.getTopology());
+        return !node.getDisk().isCorrupt()
+                && node.isRecovered(cluster.getTopology())
+                && node.getRaftHost().describeRebuilds().isEmpty();
     }
 
     private Runnable installDisk(SimulatedNode node, FakeDisk disk) {

@@ -1,0 +1,224 @@
+package io.shardfence.raft;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.RaftRebuild;
+import io.shardfence.protocol.wire.RaftSnapshotPage;
+import io.shardfence.protocol.wire.RaftSnapshotPull;
+import io.shardfence.protocol.wire.RaftSnapshotRequest;
+import io.shardfence.protocol.wire.RebuildWait;
+import io.shardfence.transfer.Fetch;
+import io.shardfence.transfer.FetchListener;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the table files of one snapshot, and ingests them in key order. The old state must be durably discarded. */
+final class IncomingSnapshot {
+    private static final long PULL_INTERVAL_MS = 250;
+    private static final long NO_SPACE_DELAY_MS = 1_000;
+    /** After this long without progress, writes are no longer slowed, and other rebuilds go first. */
+    private static final long STALL_TIMEOUT_MS = 5_000;
+
+    private static final long MIN_SILENCE_TIMEOUT_MS = 10_000;
+    /** Of the write budget: what the log may take at once, and what it may take in step with the transfer. */
+    private static final double INITIAL_WRITE_FRACTION = 0.25;
+
+    private static final double GRADUAL_WRITE_FRACTION = 0.5;
+
+    private final RaftGroup group;
+    private final HostContext host;
+    private final Runnable onIngested;
+    private final ByteString endKey;
+    private final long sessionId;
+    private final long startTimeMs;
+    private final ArrayDeque<ArrivingTable> tables = new ArrayDeque<>();
+    private RaftRebuild record;
+    private long sequence;
+    private long failedTableId;
+    private long lastReceivedByteCount;
+    private long lastProgressMs;
+    private long lastHeardMs;
+    private long nextPullMs = Long.MIN_VALUE;
+    private long noSpaceUntilMs = Long.MIN_VALUE;
+
+    /** {@code onIngested} runs after the last table, which is not yet durable then. */
+    IncomingSnapshot(RaftRebuild record, RaftGroup group, HostContext host, Runnable onIngested) {
+        this.record = record;
+        this.group = group;
+        this.host = host;
+        this.onIngested = onIngested;
+        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
+        sessionId = host.environment.random().nextLong();
+        startTimeMs = host.getNowMs();
+        lastProgressMs = startTimeMs;
+        lastHeardMs = startTimeMs;
+    }
+
+    long getReceivedByteCount() {
+        return record.getIngestedByteCount()
+                + tables.stream().mapToLong(ArrivingTable::getReceivedByteCount).sum();
+    }
+
+    boolean isStalled() {
+        return host.getNowMs() - lastProgressMs >= STALL_TIMEOUT_MS;
+    }
+
+    /** Waiting for a silent source pays for as long as it would take to repeat the transfer from another. */
+    boolean isSourceLost() {
+        long timeoutMs = Math.max(MIN_SILENCE_TIMEOUT_MS, lastProgressMs - startTimeMs);
+        return host.getNowMs() - lastHeardMs >= Math.min(timeoutMs, OutgoingSnapshot.MAX_DISCONNECTION_MS);
+    }
+
+    /** Returns whether the log, at its present pace, would exceed the budget of either disk before the transfer ends. */
+    boolean isOutrunByWrites() {
+        if (record.getRowByteCount() == 0 || isStalled()) {
+            return false;
+        }
+        double receivedFraction = (double) getReceivedByteCount() / record.getRowByteCount();
+        long budgetBytes = Math.min(record.getWriteBudgetBytes(), host.budget.backlogBytes());
+        return group.log.getUnappliedBytes()
+                > budgetBytes * (INITIAL_WRITE_FRACTION + GRADUAL_WRITE_FRACTION * receivedFraction);
+    }
+
+    RebuildWait getWait() {
+        if (tables.isEmpty()) {
+            return host.getNowMs() < noSpaceUntilMs
+                    ? RebuildWait.REBUILD_WAIT_DISK_SPACE
+                    : RebuildWait.REBUILD_WAIT_SOURCE;
+        }
+        Fetch fetch = tables.getFirst().fetch;
+        return switch (fetch == null ? Fetch.WaitReason.DISK : fetch.getWaitReason()) {
+            case SOURCE -> RebuildWait.REBUILD_WAIT_SOURCE;
+            case NETWORK -> RebuildWait.REBUILD_WAIT_NETWORK;
+            case DISK -> RebuildWait.REBUILD_WAIT_DISK;
+            case USER_LATENCY -> RebuildWait.REBUILD_WAIT_USER_LATENCY;
+            case OPERATOR_RATE -> RebuildWait.REBUILD_WAIT_OPERATOR_RATE;
+        };
+    }
+
+    /** {@code offeredTables} may be outdated, so only those that continue the known ones count. */
+    void onTables(List<RaftSnapshotPage> offeredTables) {
+        lastHeardMs = host.getNowMs();
+        for (RaftSnapshotPage table : offeredTables) {
+            ByteString nextKey = tables.isEmpty()
+                    ? record.getNextKey()
+                    : tables.getLast().table.getEndKey();
+            boolean failed = table.hasFile() && table.getFile().getId() == failedTableId;
+            if (table.getStartKey().equals(nextKey) && !failed && lastHeardMs >= noSpaceUntilMs) {
+                tables.add(new ArrivingTable(table));
+            }
+        }
+        ingestTables();
+    }
+
+    void onTick() {
+        long receivedByteCount = getReceivedByteCount();
+        if (receivedByteCount > lastReceivedByteCount) {
+            lastProgressMs = host.getNowMs();
+        }
+        lastReceivedByteCount = receivedByteCount;
+        if (host.getNowMs() >= nextPullMs) {
+            sendPull();
+        }
+        ingestTables();
+    }
+
+    void close() {
+        tables.forEach(ArrivingTable::discard);
+        tables.clear();
+    }
+
+    private void ingestTables() {
+        ByteString previousKey = record.getNextKey();
+        while (!tables.isEmpty() && tables.getFirst().fetch == null && !host.stateStore.isWriteStalled()) {
+            RaftSnapshotPage table = tables.removeFirst().table;
+            if (table.hasFile()) {
+                long id = table.getFile().getId();
+                host.stateStore.ingestTable(id);
+                host.flusher.requestSoon(() -> host.transfers.getFiles().delete(id));
+            }
+            record = record.toBuilder()
+                    .setNextKey(table.getEndKey())
+                    .setIngestedByteCount(record.getIngestedByteCount() + table.getRowByteCount())
+                    .build();
+        }
+        if (record.getNextKey().equals(endKey)) {
+            onIngested.run();
+        } else if (!record.getNextKey().equals(previousKey)) {
+            group.applier.saveRecord(record);
+            sendPull();
+        }
+    }
+
+    private void sendPull() {
+        nextPullMs = host.getNowMs() + PULL_INTERVAL_MS + 2 * host.peers.getRoundTripMs(record.getSource());
+        RaftSnapshotRequest.Builder request = RaftSnapshotRequest.newBuilder()
+                .setTransferId(record.getTransferId())
+                .setPull(RaftSnapshotPull.newBuilder()
+                        .setSessionId(sessionId)
+                        .setSequence(++sequence)
+                        .setNextKey(record.getNextKey())
+                        .setReceivedByteCount(getReceivedByteCount())
+                        .setFailedTableId(failedTableId));
+        group.send(
+                record.getSource(), group.getAppendLane(), group.createMessage().setSnapshotRequest(request));
+    }
+
+    private final class ArrivingTable implements FetchListener {
+        final RaftSnapshotPage table;
+        /** Null once the fetch has ended. */
+        @Nullable
+        Fetch fetch;
+
+        ArrivingTable(RaftSnapshotPage table) {
+            this.table = table;
+            if (table.hasFile()) {
+                fetch = host.transfers.fetchTable(table.getFile(), null, List.of(record.getSource()), this);
+            }
+        }
+
+        /** Counts keys and values, like the estimate of the total. */
+        long getReceivedByteCount() {
+            double fraction = fetch == null
+                    ? 1
+                    : (double) fetch.getReceivedByteCount() / table.getFile().getByteCount();
+            return (long) (fraction * table.getRowByteCount());
+        }
+
+        @Override
+        public void onFetched() {
+            fetch = null;
+            ingestTables();
+        }
+
+        @Override
+        public void onUnavailable() {
+            failedTableId = table.getFile().getId();
+            discardFromHere();
+            sendPull();
+        }
+
+        @Override
+        public void onNoSpace() {
+            noSpaceUntilMs = host.getNowMs() + NO_SPACE_DELAY_MS;
+            discardFromHere();
+        }
+
+        void discard() {
+            if (fetch != null) {
+                fetch.cancel();
+            }
+            if (table.hasFile()) {
+                host.transfers.getFiles().delete(table.getFile().getId());
+            }
+        }
+
+        /** The later files could hold the space that this one needs, and the sender exports them again with it. */
+        private void discardFromHere() {
+            fetch = null;
+            while (tables.contains(this)) {
+                tables.removeLast().discard();
+            }
+        }
+    }
+}

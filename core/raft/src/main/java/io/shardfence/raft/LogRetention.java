@@ -1,0 +1,87 @@
+package io.shardfence.raft;
+
+import io.shardfence.protocol.wire.RaftRetention;
+
+/** Discards the flushed entries of one group when no member needs them, or when the {@link DiskBudget} is exceeded. */
+final class LogRetention {
+    private final RaftGroup group;
+    private final HostContext host;
+    private RaftRetention needs = RaftRetention.getDefaultInstance();
+    private long flushedIndex;
+
+    LogRetention(RaftGroup group, HostContext host, long flushedIndex) {
+        this.group = group;
+        this.host = host;
+        this.flushedIndex = flushedIndex;
+    }
+
+    /** Returns the index after which a restart needs the log. A replica without state has one too. */
+    long getFlushedIndex() {
+        return flushedIndex;
+    }
+
+    RaftRetention getNeeds() {
+        return needs;
+    }
+
+    /** Returns the task to run when the flush that starts now is durable. */
+    Runnable prepareFlush() {
+        long index = group.applier.getAppliedIndex();
+        return () -> {
+            if (index > flushedIndex && !group.isClosed()) {
+                flushedIndex = index;
+                group.follower.requestReply();
+                compactLog();
+            }
+        };
+    }
+
+    void setNeeds(RaftRetention newNeeds) {
+        needs = newNeeds;
+        compactLog();
+    }
+
+    /** Derives the needs from what the members have reported to {@code leader}. */
+    void updateNeeds(Leader leader) {
+        long allIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndex));
+        long liveIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndexIfLive));
+        long quorumIndex =
+                leader.getQuorumValue(group.applier.hasState() ? flushedIndex : 0, Replicator::getDurableStateIndex);
+        if (allIndex != needs.getAllIndex()
+                || liveIndex != needs.getLiveIndex()
+                || quorumIndex != needs.getQuorumIndex()) {
+            setNeeds(RaftRetention.newBuilder()
+                    .setAllIndex(allIndex)
+                    .setLiveIndex(liveIndex)
+                    .setQuorumIndex(quorumIndex)
+                    .build());
+        }
+    }
+
+    /**
+     * No budget releases entries that a quorum has not flushed. Otherwise a majority could fall behind the log, and
+     * discard its states for snapshots at the same time.
+     */
+    void compactLog() {
+        long maxIndex = Math.min(flushedIndex, needs.getQuorumIndex());
+        long index = needs.getAllIndex();
+        if (maxIndex <= group.log.getBaseIndex()) {
+            return;
+        }
+        if (index < maxIndex) {
+            index = Math.max(index, Math.min(needs.getLiveIndex(), findExcessIndex(host.budget.absentMemberBytes())));
+            index = Math.max(index, findExcessIndex(host.budget.liveMemberBytes()));
+        }
+        index = Math.min(index, maxIndex);
+        if (index > group.log.getBaseIndex()) {
+            host.hitProbe(index > needs.getAllIndex() ? RaftProbe.LOG_COMPACTED_BY_BUDGET : RaftProbe.LOG_COMPACTED);
+            group.log.compactThrough(index);
+            // The store frees files only with a sync.
+            host.syncer.request(group);
+        }
+    }
+
+    private long findExcessIndex(long budgetBytes) {
+        return host.logStore.findLastExcessIndex(group.id, budgetBytes);
+    }
+}

@@ -1,0 +1,203 @@
+package io.shardfence.raft;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.TableExport;
+import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftSnapshotPage;
+import io.shardfence.protocol.wire.RaftSnapshotPull;
+import io.shardfence.protocol.wire.RaftSnapshotReply;
+import io.shardfence.protocol.wire.RaftSnapshotRequest;
+import io.shardfence.transfer.Direction;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A storage snapshot of one group, exported as table files a few ahead of its receiver, from any key that it names. */
+final class OutgoingSnapshot {
+    private static final int MAX_TABLE_COUNT = 16;
+    private static final int MAX_FULL_TABLE_COUNT = 3;
+    /** After this long without progress, other transfers go first. */
+    private static final long STALL_TIMEOUT_MS = 10_000;
+    /** A live receiver that is silent for this long has forgotten the transfer. */
+    private static final long SILENCE_TIMEOUT_MS = 30_000;
+
+    static final long MAX_DISCONNECTION_MS = 300_000;
+
+    final int node;
+    final long id;
+
+    private final RaftGroup group;
+    private final HostContext host;
+    private final RaftAppliedState state;
+    private final StoreSnapshot snapshot;
+    private final ByteString endKey;
+    private final long rowByteCount;
+    private final long writeBudgetBytes;
+    private final long appendedBytesAtStart;
+    private final ArrayDeque<RaftSnapshotPage> tables = new ArrayDeque<>();
+    private final Stopwatch silence = new Stopwatch();
+    private final Stopwatch lackOfSpace = new Stopwatch();
+    private @Nullable RaftSnapshotPull lastPull;
+    private Scheduler.@Nullable Cancellable grant;
+    private long lastHeardMs;
+    private long lastProgressMs;
+    private boolean durable;
+    private boolean exporting;
+    private boolean exportFailed;
+    private boolean closed;
+
+    OutgoingSnapshot(int node, long id, RaftGroup group, HostContext host) {
+        this.node = node;
+        this.id = id;
+        this.group = group;
+        this.host = host;
+        group.applier.saveState();
+        state = group.applier.getAppliedState();
+        rowByteCount = group.applier.getRowByteCount();
+        endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
+        snapshot = host.stateStore.openSnapshot(
+                new KeyRange(StorageFormat.getGroupPrefix(group.id), endKey.toByteArray()));
+        writeBudgetBytes = host.budget.backlogBytes();
+        appendedBytesAtStart = host.appendedBytes;
+        lastHeardMs = host.getNowMs();
+        lastProgressMs = lastHeardMs;
+        // The receiver discards its state on this offer, so a crash here must not take the offered one back.
+        host.flusher.request(() -> {
+            durable = true;
+            sendReply();
+        });
+    }
+
+    boolean isActive() {
+        return host.peers.isAlive(node) && (exporting || host.getNowMs() - lastProgressMs < STALL_TIMEOUT_MS);
+    }
+
+    /** A storage snapshot keeps overwritten rows on the disk, so one that makes no progress outlives only so many writes. */
+    boolean isExpired() {
+        long nowMs = host.getNowMs();
+        if (!host.peers.isAlive(node)) {
+            silence.reset();
+        }
+        boolean stalled = !exporting && nowMs - lastProgressMs >= STALL_TIMEOUT_MS;
+        return silence.measureMs(nowMs) >= SILENCE_TIMEOUT_MS
+                || nowMs - lastHeardMs >= MAX_DISCONNECTION_MS
+                || (stalled && host.appendedBytes - appendedBytesAtStart > writeBudgetBytes)
+                || (stalled && !group.getMembers().contains(node))
+                || (exportFailed && tables.isEmpty() && lackOfSpace.measureMs(nowMs) >= STALL_TIMEOUT_MS);
+    }
+
+    void onRequest(RaftSnapshotRequest request) {
+        lastHeardMs = host.getNowMs();
+        silence.reset();
+        RaftSnapshotPull pull = request.getPull();
+        RaftSnapshotPull previous = lastPull;
+        if (request.hasPull()
+                && (previous == null
+                        || previous.getSessionId() != pull.getSessionId()
+                        || previous.getSequence() < pull.getSequence())) {
+            if (previous == null || previous.getReceivedByteCount() != pull.getReceivedByteCount()) {
+                lastProgressMs = lastHeardMs;
+            }
+            lastPull = pull;
+            deleteUnneededTables(pull);
+            exportNextTable();
+        }
+        sendReply();
+    }
+
+    void exportNextTable() {
+        long tableBytes = host.budget.tableBytes();
+        ByteString startKey = getExportKey();
+        if (exporting
+                || startKey.equals(endKey)
+                || tables.size() >= MAX_TABLE_COUNT
+                || tables.stream().mapToLong(RaftSnapshotPage::getRowByteCount).sum()
+                        >= MAX_FULL_TABLE_COUNT * tableBytes) {
+            return;
+        }
+        exporting = true;
+        List<KeyRange> ranges = List.of(new KeyRange(startKey.toByteArray(), endKey.toByteArray()));
+        // The size is known, and charged, only afterwards.
+        grant = host.pacer.acquire(
+                Direction.LOCAL,
+                0,
+                () -> snapshot.exportTable(ranges, 0, new byte[0], tableBytes, export -> onExport(startKey, export)));
+    }
+
+    void sendReply() {
+        if (closed) {
+            return;
+        }
+        RaftSnapshotReply.Builder reply = RaftSnapshotReply.newBuilder().setTransferId(id);
+        if (durable) {
+            reply.setState(state)
+                    .setRowByteCount(rowByteCount)
+                    .setWriteBudgetBytes(writeBudgetBytes)
+                    .addAllTables(tables);
+        }
+        group.send(node, group.getAppendLane(), group.createMessage().setSnapshotReply(reply));
+    }
+
+    void close() {
+        closed = true;
+        if (grant != null) {
+            grant.cancel();
+        }
+        snapshot.close();
+        tables.forEach(this::deleteFile);
+    }
+
+    /** Nothing is exported before the receiver has accepted the offer. */
+    private ByteString getExportKey() {
+        if (!tables.isEmpty()) {
+            return tables.getLast().getEndKey();
+        }
+        return lastPull == null ? endKey : lastPull.getNextKey();
+    }
+
+    /** Keeps the tables from the receiver's next key up to the one that failed. */
+    private void deleteUnneededTables(RaftSnapshotPull pull) {
+        while (!tables.isEmpty() && !tables.getFirst().getStartKey().equals(pull.getNextKey())) {
+            deleteFile(tables.removeFirst());
+        }
+        while (tables.stream()
+                .anyMatch(table -> table.hasFile() && table.getFile().getId() == pull.getFailedTableId())) {
+            host.hitProbe(RaftProbe.SNAPSHOT_TABLE_EXPORTED_AGAIN);
+            deleteFile(tables.removeLast());
+        }
+    }
+
+    private void onExport(ByteString startKey, TableExport export) {
+        exporting = false;
+        exportFailed = export.failed();
+        if (exportFailed) {
+            return;
+        }
+        lackOfSpace.reset();
+        lastProgressMs = host.getNowMs();
+        host.pacer.charge(Direction.LOCAL, export.rowByteCount());
+        RaftSnapshotPage.Builder table = RaftSnapshotPage.newBuilder()
+                .setStartKey(startKey)
+                .setEndKey(export.nextKey() == null ? endKey : ByteString.copyFrom(export.nextKey()))
+                .setRowByteCount(export.rowByteCount());
+        if (export.table() != null) {
+            table.setFile(export.table());
+        }
+        if (startKey.equals(getExportKey())) {
+            tables.add(table.build());
+            sendReply();
+        } else {
+            deleteFile(table.build());
+        }
+        exportNextTable();
+    }
+
+    private void deleteFile(RaftSnapshotPage table) {
+        if (table.hasFile()) {
+            host.transfers.getFiles().delete(table.getFile().getId());
+        }
+    }
+}
