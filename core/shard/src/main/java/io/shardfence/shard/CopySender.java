@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.CopyWaitReason;
+import io.shardfence.raft.RaftHost;
 import io.shardfence.shard.CopyRequests.Sent;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams one copy from the donor's leader. It remembers nothing that the recipient's cursor cannot restore. */
 final class CopySender {
-    /** One table file serves all replicas only once their key prefixes have no generation. */
-    private static final boolean REPLICAS_HAVE_EQUAL_KEYS = false;
-
     private static final long REFUSAL_BACKOFF_MS = 10;
     private static final long DISK_FULL_BACKOFF_MS = 1_000;
     /** A copy that has caught up collects changes for this long, instead of doubling the entries of every write. */
@@ -63,7 +61,7 @@ final class CopySender {
         this.server = server;
         this.copy = copy;
         this.source =
-                new CopySource(state, copy, REPLICAS_HAVE_EQUAL_KEYS ? getMinTableCopyBytes(server) : Long.MAX_VALUE);
+                new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
         this.onReportChange = onReportChange;
         requests = new CopyRequests(server);
         writeCredit = new WriteCredit((long) MAX_BACKLOG_PAGES * server.rules().getMaxPageBytes());

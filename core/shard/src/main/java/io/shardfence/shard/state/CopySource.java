@@ -11,7 +11,6 @@ import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.TableFile;
-import io.shardfence.raft.RaftHost;
 import io.shardfence.shard.state.RecentChanges.Change;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,11 +33,14 @@ public final class CopySource {
 
     private final ShardState state;
     private final Copy copy;
+    private final byte[] recipientPrefix;
     private final long minTableCopyBytes;
     /** Abandons the read of the batch that is being built. */
     private @Nullable Runnable buildCleanup;
 
-    public CopySource(ShardState state, Copy copy, long minTableCopyBytes) {
+    /** {@code recipientPrefix} precedes every key of the recipient in its replicas' stores. */
+    public CopySource(ShardState state, Copy copy, byte[] recipientPrefix, long minTableCopyBytes) {
+        this.recipientPrefix = recipientPrefix;
         this.minTableCopyBytes = minTableCopyBytes;
         this.state = state;
         this.copy = copy;
@@ -190,10 +192,9 @@ public final class CopySource {
     }
 
     private byte[] getRecipientKeyPrefix() {
-        byte[] group = RaftHost.getGroupPrefix(copy.directive.getRecipient());
         byte[] rows = StoreKeys.encodeId(StoreKeys.ROW, state.getStorageId(copy, true));
-        return ByteBuffer.allocate(group.length + rows.length)
-                .put(group)
+        return ByteBuffer.allocate(recipientPrefix.length + rows.length)
+                .put(recipientPrefix)
                 .put(rows)
                 .array();
     }

@@ -115,7 +115,7 @@ public final class ScriptedShard {
     }
 
     CopySource createSource(long copyId) {
-        return new CopySource(state, getCopy(copyId), Long.MAX_VALUE);
+        return new CopySource(state, getCopy(copyId), new byte[0], Long.MAX_VALUE);
     }
 
     CopyBatch buildBatch(long copyId, CopyCursor from, int maxBytes) {
