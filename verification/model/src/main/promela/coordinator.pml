@@ -4,7 +4,6 @@
  */
 
 #define isJobMove(m) (copyOf(m).job != NO_JOB)
-#define isReshard(j) (j != NO_JOB && jobs[j].isAtomic)
 
 #define isBlockedByHold(j) (holdCount > 0 && !(HAS_RACE(stop_skips_jobs) && j != NO_JOB))
 #define isMissedByStop(m) \
@@ -15,11 +14,14 @@
   (side.receiptTerm == term || (HAS_RACE(no_term_fence) && side.receiptTerm > 0))
 #define hasMatchingReceipts(m) \
   (isCurrentReceipt(donorSides[m]) && isCurrentReceipt(recipientSides[m]) \
-   && donorSides[m].position == recipientSides[m].position \
-   && donorSides[m].checksum == recipientSides[m].checksum)
+   && donorSides[m].position == recipientSides[m].position)
 
 inline updateDerivedState() {
   movingChunks = 0;
+  copiedChunks = 0;
+  FOR_EACH(eachCopy, copyCount) {
+    copiedChunks = copiedChunks | (copies[eachCopy].phase == OPEN -> copies[eachCopy].chunks : 0)
+  }
   receiptedChunks = 0;
   FOR_EACH(eachMove, moveCount) {
     if
@@ -105,7 +107,7 @@ inline acknowledgeDrainedCommands() {
    && ((chunkSet) & movingChunks) == 0 \
    && ((chunkSet) & (isReshard(j) -> ~jobs[j].reserved : reservedChunks)) == 0)
 
-/* OpenMove on an existing copy: a reshard continues after a stop or a cutover timeout. */
+/* OpenMove on an existing copy, which continues after a stop, a pause or a cutover timeout. */
 #define canOpenMove(k) \
   (copies[k].phase == OPEN && canOpenMoveOn(copies[k].chunks, copies[k].donor, copies[k].job))
 inline OpenMove(k) {
@@ -126,7 +128,8 @@ inline addCopy(chunkSet, donorShard, recipientShard, j) {
 }
 
 #define canOpenMoveWithCopy(chunkSet, donorShard, recipientShard, j) \
-  (donorShard != recipientShard && canOpenMoveOn(chunkSet, donorShard, j))
+  (donorShard != recipientShard && (((chunkSet) & copiedChunks) == 0 || HAS_RACE(kept_copy_frees_chunk)) \
+   && canOpenMoveOn(chunkSet, donorShard, j))
 inline OpenMoveWithCopy(chunkSet, donorShard, recipientShard, j) {
   jobs[j].toMove = jobs[j].toMove | (isReshard(j) -> chunkSet : 0);
   addCopy(chunkSet, donorShard, recipientShard, j);
@@ -157,16 +160,24 @@ inline CommitMove(m, endsJob) {
   fi
 }
 
-/* The copy of a reshard outlives its aborted moves, unless dropsCopy is true. */
+/* A copy outlives its aborted move, unless dropsCopy is true. */
 inline endOpenMove(m, dropsCopy) {
   moves[m].phase = ENDED;
-  copyOf(m).phase = (isReshard(copyOf(m).job) && !(dropsCopy) -> OPEN : ENDED)
+  copyOf(m).phase = (dropsCopy -> ENDED : OPEN)
 }
 
 #define canAbortMove(m) (moves[m].phase == OPEN)
 inline AbortMove(m, dropsCopy) {
   printf("STEP AbortMove move=%d\n", m);
   endOpenMove(m, dropsCopy)
+}
+
+/* The leader may give up a copy that has no move at any time, unless a reshard needs it. */
+#define canDropCopy(k) \
+  (copies[k].phase == OPEN && !isReshard(copies[k].job) && (copies[k].chunks & movingChunks) == 0)
+inline DropCopy(k) {
+  printf("STEP DropCopy copy=%d\n", k);
+  copies[k].phase = ENDED
 }
 
 #define canCloseMove(m) \
@@ -192,6 +203,13 @@ inline BeginJob(j, isAtomicJob, range, chunksToMove) {
     if
     :: moves[eachMove].phase == OPEN && (copyOf(eachMove).chunks & (range)) != 0 ->
        endOpenMove(eachMove, true)
+    :: else
+    fi
+  }
+  FOR_EACH(eachCopy, copyCount) {
+    if
+    :: (copies[eachCopy].phase == OPEN && (copies[eachCopy].chunks & (range)) != 0
+        && !HAS_RACE(reshard_ignores_kept_copy)) -> copies[eachCopy].phase = ENDED
     :: else
     fi
   }
@@ -264,7 +282,8 @@ inline endJobAsAborted(j) {
   }
   FOR_EACH(eachCopy, copyCount) {
     if
-    :: copies[eachCopy].phase == OPEN && copies[eachCopy].job == j -> copies[eachCopy].phase = ENDED
+    :: copies[eachCopy].phase == OPEN && copies[eachCopy].job == j && !HAS_RACE(abort_keeps_copies) ->
+       copies[eachCopy].phase = ENDED
     :: else
     fi
   }

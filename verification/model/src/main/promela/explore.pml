@@ -93,8 +93,7 @@ proctype Chunk(byte s; byte c) {
          OpenMoveWithCopy(BIT(c), s, nextShard(s), NO_JOB))
   :: ACTION(s == 0 && isDrainRunning && canOpenMoveWithCopy(BIT(c), s, nextShard(s), THE_JOB),
          OpenMoveWithCopy(BIT(c), s, nextShard(s), THE_JOB))
-  :: ACTION(isReshardRunning && (BIT(c) & chunksWithCopy) == 0
-         && canOpenMoveWithCopy(BIT(c), s, nextShard(s), THE_JOB),
+  :: ACTION(isReshardRunning && canOpenMoveWithCopy(BIT(c), s, nextShard(s), THE_JOB),
          OpenMoveWithCopy(BIT(c), s, nextShard(s), THE_JOB))
   :: ACTION(writeCount < maxWrites && canWrite(s, c), writeCount++; Write(s, c))
   :: ACTION(writeCount < maxWrites && canAdmitWrite(s, c), writeCount++; AdmitWrite(s, c))
@@ -112,10 +111,12 @@ proctype Move(byte id) {
   :: ACTION(isBatchDelayed(id) && canCopy(id, delayedBatch.fromCursor), Copy(id, delayedBatch))
   :: ACTION(canPrepare(id), Prepare(id))
   :: ACTION(canCommitMove(id),
+         markGoal(KeptCopyCommits, moves[id].copy != id && commands[0].outcome == ok);
          markGoal(InheritedMoveCommits, isInherited[id]);
          CommitMove(id, isJobMove(id) && chunkMap[0] == copyOf(id).chunks))
   :: ACTION(canAbortMove(id), AbortMove(id, false))
-  :: ACTION(canAbortMove(id) && isReshard(copyOf(id).job), AbortMove(id, true))
+  :: ACTION(canAbortMove(id), AbortMove(id, true))
+  :: ACTION(canDropCopy(id), DropCopy(id))
   :: ACTION(canLoseFreeze(id), LoseFreeze(id))
   od
 }

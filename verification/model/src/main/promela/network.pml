@@ -17,15 +17,12 @@ Batch promptBatch;
 /* Derived. Phases only increase, so their sum orders the lists of one term. */
 byte listSequence;
 byte openMovesFrom[SHARDS];
-CHUNK_SET chunksWithCopy;
 
 inline updateLeaderView() {
   listSequence = 0;
-  chunksWithCopy = 0;
   FOR_EACH(eachShard, SHARDS) { openMovesFrom[eachShard] = 0 }
   FOR_EACH(eachMove, MOVES) {
     listSequence = listSequence + moves[eachMove].phase + copies[eachMove].phase;
-    chunksWithCopy = chunksWithCopy | (copies[eachMove].phase == OPEN -> copies[eachMove].chunks : 0);
     if
     :: moves[eachMove].phase == OPEN ->
        openMovesFrom[copyOf(eachMove).donor] = openMovesFrom[copyOf(eachMove).donor] | BIT(eachMove)

@@ -10,19 +10,22 @@ mtype = {
   RetryKeepsOutcome,    /* promise 5 */
   SnapshotsAreComplete, /* promise 6 */
   TermFence,            /* no shard and no commit accepts a term below the newest that it has seen */
+  NoObsoleteCopy,       /* a copy is the only one of its chunks, and its job, or no reshard, has them */
   NoOrphanedCopy        /* a shard that has acknowledged the current list holds nothing else */
 };
 
 mtype = {
   InheritedMoveCommits, WrittenChunkMoves, JobCommits, JobResumesAfterStop, AbortEndsJob,
-  AbortDrainsMove, StopDrainsMove, StartRejectsStop, BackupCompletes, StaleDirectiveIsRefused
+  AbortDrainsMove, StopDrainsMove, StartRejectsStop, BackupCompletes, StaleDirectiveIsRefused,
+  KeptCopyCommits
 };
 
 mtype = {
   stop_without_drain, memory_only_drain, abort_lost_at_step_up, volatile_stop,
   no_term_fence, stale_leader_reply, ack_before_apply, cancel_overtakes_start,
   unfreeze_on_timeout, volatile_freeze, write_misses_final_batch, cleanup_deletes_new_copy,
-  retry_runs_twice, stop_skips_jobs, wall_clock_commit_time, list_not_resent
+  retry_runs_twice, stop_skips_jobs, wall_clock_commit_time, list_not_resent,
+  kept_copy_misses_writes, kept_copy_frees_chunk, reshard_ignores_kept_copy, abort_keeps_copies
 };
 
 /* State invariants, checked after every action. */
@@ -38,5 +41,17 @@ inline checkInvariants() {
           || shards[eachShard].rows[eachChunk] == acknowledgedWrites[eachChunk])
     }
   }
-  check(SingleOwner, accumulator == ALL_CHUNKS)
+  check(SingleOwner, accumulator == ALL_CHUNKS);
+  accumulator = 0;
+  FOR_EACH(eachCopy, copyCount) {
+    if
+    :: copies[eachCopy].phase == OPEN ->
+       check(NoObsoleteCopy, (copies[eachCopy].chunks & (accumulator | ~chunkMap[copies[eachCopy].donor])) == 0
+           && (copies[eachCopy].job == NO_JOB || jobs[copies[eachCopy].job].state == running)
+           && (isReshard(copies[eachCopy].job) || (copies[eachCopy].chunks & reservedChunks) == 0));
+       accumulator = accumulator | copies[eachCopy].chunks
+    :: else
+    fi
+  }
+  skip
 }

@@ -1,13 +1,5 @@
 /* Shard log entries and the snapshot read. Each action is a guard macro canX and an effect X. */
 
-inline computeChecksum(holder, chunkSet) {
-  accumulator = 0;
-  FOR_EACH(eachChunk, CHUNKS) {
-    accumulator = accumulator + (CONTAINS(chunkSet, eachChunk) -> holder.rows[eachChunk] : 0)
-  }
-  skip
-}
-
 inline dropRecipientCopy(k) {
   recipientCopies[k].isPresent = false;
   recipientCopies[k].isPrepared = false;
@@ -86,9 +78,7 @@ inline Freeze(s, m) {
   printf("NOTE Freeze: shard %d freezes move %d\n", s, m);
   donorSides[m].phase = FROZEN;
   shards[s].frozen = shards[s].frozen | copyOf(m).chunks;
-  donorSides[m].position = donorCopies[moves[m].copy].changeCount;
-  computeChecksum(shards[s], copyOf(m).chunks);
-  donorSides[m].checksum = accumulator
+  donorSides[m].position = donorCopies[moves[m].copy].changeCount
 }
 
 /* A report derives from applied state, so a frozen or prepared move is receipted in each new term. */
@@ -168,7 +158,8 @@ inline Write(s, c) {
   FOR_EACH(eachCopy, copyCount) {
     if
     :: (donorCopies[eachCopy].isPresent && copies[eachCopy].donor == s
-        && CONTAINS(copies[eachCopy].chunks, c)) -> donorCopies[eachCopy].changeCount++
+        && CONTAINS(copies[eachCopy].chunks, c)
+        && !(HAS_RACE(kept_copy_misses_writes) && !CONTAINS(movingChunks, c))) -> donorCopies[eachCopy].changeCount++
     :: else
     fi
   }
@@ -205,8 +196,6 @@ inline Prepare(m) {
   recipientSides[m].phase = FROZEN;
   recipientCopies[moves[m].copy].isPrepared = true;
   recipientSides[m].position = recipientCopies[moves[m].copy].cursor - 1;
-  computeChecksum(recipientCopies[moves[m].copy], copyOf(m).chunks);
-  recipientSides[m].checksum = accumulator;
   renewReceipt(copyOf(m).recipient, recipientSides[m])
 }
 

@@ -53,10 +53,12 @@ CommandRecord commands[COMMANDS];
 NUMBER holdCount;
 NUMBER drainingCount;
 CHUNK_SET movingChunks;    /* chunks of open and of committed, unclosed moves */
+CHUNK_SET copiedChunks;    /* chunks of uncommitted copies, with or without a move */
 CHUNK_SET reservedChunks;  /* ranges of running reshards */
 CHUNK_SET receiptedChunks; /* chunks of open moves that have matching receipts */
 
 #define copyOf(m) copies[moves[m].copy]
+#define isReshard(j) (j != NO_JOB && jobs[j].isAtomic)
 
 /* ---- Shards: replicated state ---- */
 
@@ -76,7 +78,7 @@ typedef RecipientCopy { bool isPresent; bool isPrepared; NUMBER cursor; NUMBER r
  * One shard's side of a move. phase is shard state. The other fields are the newest receipt
  * that the shard could have reported, which the network may deliver at any later time.
  */
-typedef MoveSide { byte phase; NUMBER receiptTerm; NUMBER position; NUMBER checksum; bool hasApplied }
+typedef MoveSide { byte phase; NUMBER receiptTerm; NUMBER position; bool hasApplied }
 
 ShardState shards[SHARDS];
 DonorCopy donorCopies[MOVES];

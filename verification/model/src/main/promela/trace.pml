@@ -116,6 +116,7 @@ inline applyCoordinatorEvent() {
   :: EVENT(OpenMove) -> require(canOpenMove(A)); OpenMove(A)
   :: EVENT(CommitMove) -> require(canCommitMove(A)); CommitMove(A, B)
   :: EVENT(AbortMove) -> require(canAbortMove(A)); AbortMove(A, B)
+  :: EVENT(DropCopy) -> require(canDropCopy(A)); DropCopy(A)
   :: EVENT(CloseMove) -> require(canCloseMove(A)); CloseMove(A)
   :: EVENT(BeginJob) ->
      require(canBeginJob(A, C));

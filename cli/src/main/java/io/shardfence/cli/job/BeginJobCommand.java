@@ -25,11 +25,23 @@ abstract class BeginJobCommand extends ChangeCommand {
     @Option(names = "--wait", description = "Show progress until the job ends; exit 3 if it ends aborted.")
     private boolean waitForEnd;
 
+    @Option(
+            names = "--rate",
+            paramLabel = "RATE",
+            converter = Sizes.class,
+            description = "Begin throttled to this copy rate, like 50MiB/s.")
+    private long bytesPerSecond;
+
     abstract Command.Builder createJob();
 
     @Override
     protected final int runCommand(AdminClient admin) throws InterruptedException {
         Command.Builder command = createJob();
+        if (bytesPerSecond != 0 && command.hasDrain()) {
+            command.getDrainBuilder().setBytesPerSecond(bytesPerSecond);
+        } else if (bytesPerSecond != 0) {
+            command.getReshardBuilder().setBytesPerSecond(bytesPerSecond);
+        }
         if (dryRun) {
             PlanReply plan = admin.getPlan(command.build());
             printResult(plan, () -> describePlan(plan));
@@ -58,6 +70,6 @@ abstract class BeginJobCommand extends ChangeCommand {
                 + Sizes.formatBytes(plan.getEstimatedBytes()) + ", in about "
                 + Durations.formatMillis(plan.getEstimatedDurationMs()) + ".\nFrom shards: "
                 + ShardLists.formatShards(plan.getDonorsList()) + "\nTo shards:   "
-                + ShardLists.formatShards(plan.getRecipientsList());
+                + ShardLists.formatShards(plan.getRecipientsList()) + "\nBased on:    " + plan.getEstimateBasis();
     }
 }

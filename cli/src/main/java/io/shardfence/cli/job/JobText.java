@@ -6,6 +6,7 @@ import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
 import io.shardfence.httpapi.ProtoTrees;
+import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import java.util.List;
@@ -17,9 +18,15 @@ public final class JobText {
     private JobText() {}
 
     public static Table createTable(List<Job> jobs) {
-        Table table = new Table("JOB", "STATE", "WORK", "PROGRESS", "WAITING FOR");
+        Table table = new Table("JOB", "STATE", "WORK", "PROGRESS", "REMAINING", "WAITING FOR");
         for (Job job : jobs) {
-            table.addRow(job.getId(), formatState(job), describeWork(job), describeProgress(job), job.getWaitingFor());
+            table.addRow(
+                    job.getId(),
+                    formatState(job),
+                    describeWork(job),
+                    describeProgress(job),
+                    job.hasForecast() ? describeForecast(job.getForecast()) : "",
+                    job.getWaitingFor());
         }
         return table;
     }
@@ -33,17 +40,30 @@ public final class JobText {
                 "\n",
                 "Job " + Text.quoteForShell(job.getId()) + ": " + describeState(job),
                 "Work:     " + Text.escapeUnprintable(describeWork(job)),
-                "Progress: " + describeProgress(job),
+                "Progress: " + describeProgressAndForecast(job),
                 "Began:    " + Text.formatTime(job.getBeginTimeUs()),
                 timing);
     }
 
     static String formatProgressBar(Job job) {
         JobProgress progress = job.getProgress();
-        int percent = (int) (100L * progress.getChunksDone() / Math.max(1, progress.getChunksTotal()));
+        int percent = (int)
+                (progress.getBytesTotal() > 0
+                        ? 100 * progress.getBytesDone() / progress.getBytesTotal()
+                        : 100L * progress.getChunksDone() / Math.max(1, progress.getChunksTotal()));
         int filledWidth = Math.min(BAR_WIDTH, percent * BAR_WIDTH / 100);
         return "[" + "#".repeat(filledWidth) + "-".repeat(BAR_WIDTH - filledWidth) + "] " + percent + "% "
-                + describeProgress(job) + ", " + describeState(job);
+                + describeProgressAndForecast(job) + ", " + describeState(job);
+    }
+
+    public static String describeForecast(Forecast forecast) {
+        return Sizes.formatBytes(forecast.getBytesRemaining()) + " left at "
+                + Sizes.formatBytes(forecast.getBytesPerSecond()) + "/s"
+                + (forecast.hasFinishTimeUs() ? ", until " + Text.formatTime(forecast.getFinishTimeUs()) : "");
+    }
+
+    private static String describeProgressAndForecast(Job job) {
+        return describeProgress(job) + (job.hasForecast() ? ", " + describeForecast(job.getForecast()) : "");
     }
 
     private static String describeState(Job job) {

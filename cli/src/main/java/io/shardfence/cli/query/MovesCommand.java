@@ -21,7 +21,8 @@ public final class MovesCommand extends ClusterCommand {
     }
 
     private static String describeMoves(MovesReply reply) {
-        Table table = new Table("MOVE", "START", "CHUNKS", "FROM", "TO", "PHASE", "COPIED", "AGE", "JOB");
+        Table table =
+                new Table("MOVE", "START", "CHUNKS", "FROM", "TO", "PHASE", "COPIED", "AGE", "JOB", "WAITING FOR");
         for (MoveSummary move : reply.getMovesList()) {
             table.addRow(
                     move.getId(),
@@ -32,7 +33,8 @@ public final class MovesCommand extends ClusterCommand {
                     move.getPhase(),
                     Sizes.formatBytes(move.getBytesDone()) + " of " + Sizes.formatBytes(move.getBytesTotal()),
                     Durations.formatMillis(move.getAgeMs()),
-                    move.getJob());
+                    move.getJob(),
+                    move.getWaitingFor());
         }
         return table.formatOr("No moves in flight.");
     }

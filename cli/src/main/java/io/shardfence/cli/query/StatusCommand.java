@@ -107,6 +107,10 @@ public final class StatusCommand extends ClusterCommand {
                 .add("Moves:    " + status.getMovesInFlight() + " in flight, " + status.getMovesCommitted()
                         + " committed, " + Sizes.formatBytes(status.getBytesMoved()) + " moved")
                 .add("Balanced: " + (status.getBalanced() ? "yes" : "no"));
+        if (status.hasBalancerForecast()) {
+            text.add("Balancer: " + JobText.describeForecast(status.getBalancerForecast())
+                    + (status.hasBalancerWaitingFor() ? ", waiting for " + status.getBalancerWaitingFor() : ""));
+        }
         if (status.hasIdleReason()) {
             text.add("Idle:     " + Text.escapeUnprintable(status.getIdleReason()));
         }

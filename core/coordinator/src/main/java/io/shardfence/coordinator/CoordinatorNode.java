@@ -9,6 +9,7 @@ import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.monitor.TopologyRelay;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.coordinator.request.RequestRouter;
+import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.coordinator.state.Membership;
@@ -204,13 +205,18 @@ public final class CoordinatorNode implements Endpoint {
         liveness.onHeartbeat(peer, heartbeat);
         Leader leader = getLeader();
         if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {
-            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null);
+            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, getServerBytesPerSecond());
         }
         if (leader != null && peer > 0) {
             leader.onHeartbeat(peer, heartbeat);
         } else if (peer > 0) {
-            relay.onHeartbeat(peer, heartbeat, topology);
+            relay.onHeartbeat(peer, heartbeat, topology, getServerBytesPerSecond());
         }
+    }
+
+    private long getServerBytesPerSecond() {
+        ClusterState state = machine == null ? null : machine.getState();
+        return state == null ? 0 : state.getSettings().getServerBytesPerSecond();
     }
 
     private void runTick() {

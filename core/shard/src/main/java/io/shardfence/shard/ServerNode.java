@@ -237,6 +237,9 @@ public final class ServerNode implements Endpoint {
         if (heartbeat.getFromLeader()) {
             server.copyScheduler().onCoordinatorContact();
         }
+        if (heartbeat.hasServerBytesPerSecond()) {
+            raftHost.getPacer().setRateLimit(heartbeat.getServerBytesPerSecond());
+        }
         Topology topology = heartbeat.getTopology();
         if (topology.getVersion() <= getTopology().getVersion()) {
             return;

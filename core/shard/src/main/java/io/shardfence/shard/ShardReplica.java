@@ -222,7 +222,6 @@ final class ShardReplica implements StateMachine {
     }
 
     private void actOnAppliedState() {
-        server.pacer().setRateLimit(state.getFence().getServerBytesPerSecond());
         reporter.requestReport();
         senders.synchronizeWithState();
         operations.retryWaiting();

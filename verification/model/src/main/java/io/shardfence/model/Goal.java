@@ -8,6 +8,7 @@ enum Goal {
     STOP_DRAINS_MOVE(Bounds.CONCURRENT_MOVES, "StopDrainsMove"),
     START_REJECTS_STOP(Bounds.CONCURRENT_MOVES, "StartRejectsStop"),
     BACKUP_COMPLETES(Bounds.CONCURRENT_MOVES, "BackupCompletes"),
+    KEPT_COPY_COMMITS(Bounds.BALANCER, "KeptCopyCommits"),
     JOB_COMMITS(Bounds.RESHARD, "JobCommits"),
     JOB_RESUMES_AFTER_STOP(Bounds.JOBS_AND_BALANCER, "JobResumesAfterStop"),
     ABORT_ENDS_JOB(Bounds.JOB_WITH_WRITE, "AbortEndsJob"),

@@ -21,6 +21,11 @@ public enum Race implements KnownRace {
     RETRY_RUNS_TWICE(Bounds.BALANCER, "RetryKeepsOutcome", "A retried start runs as a new command."),
     STOP_SKIPS_JOBS(Bounds.JOBS_AND_BALANCER, "NoCommitAfterStop", "Holds cover only the balancer."),
     WALL_CLOCK_COMMIT_TIME(Bounds.COMMANDS, "CommitTimeBeforeStop", "Entries carry the leader's raw wall clock."),
+    KEPT_COPY_MISSES_WRITES(Bounds.BALANCER, "NoLostWrite", "A copy without a move tracks no changes."),
+    KEPT_COPY_FREES_CHUNK(Bounds.BALANCER, "NoObsoleteCopy", "A chunk with a kept copy gets a second copy."),
+    RESHARD_IGNORES_KEPT_COPY(
+            Bounds.JOBS_AND_BALANCER, "NoObsoleteCopy", "A new reshard ends only the copies that have a move."),
+    ABORT_KEEPS_COPIES(Bounds.DRAIN, "NoObsoleteCopy", "An abort ends only the copies that have a move."),
     LIST_NOT_RESENT(Bounds.STOP_LIVENESS, Specification.LIVENESS_PROPERTY, "A lost directive is not sent again."),
     OLD_DISK_VOTES(Bounds.THREE_VOTERS, "CommittedEntrySurvives", "A replica votes without recovering first."),
     VOTES_IN_RECOVERED_TERM(Bounds.THREE_VOTERS, "OneLeaderPerTerm", "A replica votes in the term that it recovered."),

@@ -32,6 +32,7 @@ public record TraceEvent(Kind kind, List<Integer> arguments) {
         OPEN_MOVE("OpenMove", "copy"),
         COMMIT_MOVE("CommitMove", "move ends_job"),
         ABORT_MOVE("AbortMove", "move drops_copy"),
+        DROP_COPY("DropCopy", "copy"),
         CLOSE_MOVE("CloseMove", "move"),
         BEGIN_JOB("BeginJob", "job atomic range target_shards"),
         COMMIT_JOB("CommitJob", "job"),

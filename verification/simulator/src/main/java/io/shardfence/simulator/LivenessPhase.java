@@ -1,6 +1,7 @@
 package io.shardfence.simulator;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
@@ -81,7 +82,26 @@ final class LivenessPhase {
         takeSnapshots();
         data.stop();
         checkWrites();
+        finishKeptCopies();
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
+    }
+
+    /** The last writes may have unbalanced the cluster, and the final stop keeps the copies of the moves that it met. */
+    private void finishKeptCopies() {
+        simulation.waitWhile(() -> {
+            Optional<CoordinatorView> view = cluster.findCoordinatorLeader()
+                    .map(leader -> leader.getCoordinator().getView());
+            if (view.isEmpty()) {
+                return Optional.of("no coordinator leads");
+            }
+            if (view.orElseThrow().getCopies().isEmpty()) {
+                return Optional.empty();
+            }
+            simulation.requireOutcome(Commands.createStartByHold(createId(), "final"), OutcomeStatus.OUTCOME_STATUS_OK);
+            waitUntilIdle();
+            simulation.requireOutcome(Commands.createStop(createId(), "final", true), OutcomeStatus.OUTCOME_STATUS_OK);
+            return Optional.of("the coordinator keeps copies");
+        });
     }
 
     private void resolveCommands(Predicate<Command> filter) {

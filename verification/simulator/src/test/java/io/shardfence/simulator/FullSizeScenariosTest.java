@@ -272,6 +272,10 @@ class FullSizeScenariosTest {
                             simulation.getOperator().takeSnapshot(current, OperatorClient.MAX_TIMEOUT_MS, callback)))
                     .isTrue();
         }
+        // The stop has kept the balancer's copies. A reshard of all chunks makes them obsolete, so no row of theirs may
+        // stay.
+        simulation.requireOutcome(Commands.createReshard("all", "0%..100%", 0), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createAbort("abort-all", "all"), OUTCOME_STATUS_OK);
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, List.of()));
         assertThat(simulation.checkHistory().getReport(Promise.SNAPSHOT).evidence())
                 .containsKey("complete sets checked for gaps and overlaps");

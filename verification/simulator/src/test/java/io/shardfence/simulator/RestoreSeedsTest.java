@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RestoreSeedsTest {
-    private static final int SEED_COUNT = 30;
+    private static final int SEED_COUNT = 60;
 
     @Test
     void restoreSeedsPassAndHitEveryRestoreProbe() {

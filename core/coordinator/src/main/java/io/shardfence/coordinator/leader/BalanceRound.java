@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ final class BalanceRound {
     private final ShardLoads loads;
     private final ChunkPicker picker;
     private final List<Integer> shards;
-    private final IntPredicate isAvailable;
+    private final IntPredicate canDonate;
+    private final IntPredicate canReceive;
     /** Heaviest first. A load is refreshed when its entry reaches the front. */
     private @Nullable NavigableSet<Donor> donors;
 
@@ -36,12 +38,14 @@ final class BalanceRound {
             ShardLoads loads,
             ChunkPicker picker,
             List<Integer> shards,
-            IntPredicate isAvailable) {
+            IntPredicate canDonate,
+            IntPredicate canReceive) {
         this.context = context;
         this.loads = loads;
         this.picker = picker;
         this.shards = shards;
-        this.isAvailable = isAvailable;
+        this.canDonate = canDonate;
+        this.canReceive = canReceive;
         shardCount = shards.size();
         for (int shard : shards) {
             totalLoad += loads.getLoad(shard);
@@ -54,7 +58,7 @@ final class BalanceRound {
         long minLoad = getMeanLoad();
         for (int shard : shards) {
             long load = loads.getMaxLoad(shard);
-            if (load < minLoad && isAvailable.test(shard)) {
+            if (load < minLoad && canReceive.test(shard)) {
                 lightest = shard;
                 minLoad = load;
             }
@@ -62,23 +66,26 @@ final class BalanceRound {
         return lightest;
     }
 
-    /** Returns a chunk for {@code recipient}, preferably one that extends the run that ends at {@code lastChunk}, or -1. */
-    int findChunk(int recipient, int lastChunk) {
-        if (loads.getMaxLoad(recipient) >= getMeanLoad() || !isAvailable.test(recipient)) {
+    /**
+     * Returns a chunk for {@code recipient}, or -1. It prefers to extend the run that ends at {@code lastChunk}, and then the
+     * run of the most loaded donor, which ends at {@code getLastChunk} of that donor.
+     */
+    int findChunk(int recipient, int lastChunk, IntUnaryOperator getLastChunk) {
+        if (loads.getMaxLoad(recipient) >= getMeanLoad() || !canReceive.test(recipient)) {
             return -1;
         }
         int adjacent = picker.findAdjacentChunk(lastChunk, recipient);
         if (adjacent >= 0) {
             int owner = context.state().map.getOwner(adjacent);
-            if (isAvailable.test(owner)
+            if (canDonate.test(owner)
                     && context.reports().getSizeBound(owner, adjacent) <= getMaxByteCount(owner, recipient)) {
                 return adjacent;
             }
         }
-        return findChunkOnMostLoadedDonor(recipient);
+        return findChunkOnMostLoadedDonor(recipient, getLastChunk);
     }
 
-    private int findChunkOnMostLoadedDonor(int recipient) {
+    private int findChunkOnMostLoadedDonor(int recipient, IntUnaryOperator getLastChunk) {
         NavigableSet<Donor> queue = getDonors();
         while (!queue.isEmpty()) {
             int donor = queue.first().shard();
@@ -91,8 +98,12 @@ final class BalanceRound {
             if (maxByteCount < 0) {
                 return -1;
             }
-            if (isAvailable.test(donor)) {
-                int chunk = picker.pickRandomChunk(donor, maxByteCount);
+            if (canDonate.test(donor)) {
+                int adjacent = picker.findAdjacentChunk(getLastChunk.applyAsInt(donor), recipient);
+                boolean extendsRun = adjacent >= 0
+                        && context.state().map.getOwner(adjacent) == donor
+                        && context.reports().getSizeBound(donor, adjacent) <= maxByteCount;
+                int chunk = extendsRun ? adjacent : picker.pickRandomChunk(donor, maxByteCount);
                 if (chunk >= 0) {
                     return chunk;
                 }

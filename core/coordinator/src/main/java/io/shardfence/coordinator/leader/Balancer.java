@@ -3,6 +3,9 @@ package io.shardfence.coordinator.leader;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -10,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills the slots that jobs leave free with moves that even out load. See journal/balancer.md. */
 final class Balancer {
-    /** The limit applies while other shards can use the free slots. */
-    private static final int PREFERRED_MAX_MOVES_PER_SHARD = 64;
+    /** The load of open moves up to which every server is filled first. The limit then grows while slots are free. */
+    private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;
+
+    private static final int SERVER_QUEUE_GROWTH_FACTOR = 4;
+    private static final int MAX_RUN_COUNT = 65_536;
     /** Small moves between one pair of shards share their directives, reports and log entries. */
     private static final int MAX_BURST_MOVE_COUNT = 16;
 
@@ -22,12 +28,17 @@ final class Balancer {
     private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
+    private final KeptCopies keptCopies;
     private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
+    /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
+    private final Long2IntLinkedOpenHashMap lastChunkByPair = new Long2IntLinkedOpenHashMap();
 
-    Balancer(LeaderContext context, MoveOpener opener, ShardLoads loads) {
+    Balancer(LeaderContext context, MoveOpener opener, ShardLoads loads, KeptCopies keptCopies) {
         this.context = context;
         this.opener = opener;
         this.loads = loads;
+        this.keptCopies = keptCopies;
+        lastChunkByPair.defaultReturnValue(-1);
     }
 
     boolean isWindowOpen() {
@@ -37,82 +48,118 @@ final class Balancer {
     }
 
     void openMoves(boolean fillsEverySlot) {
-        if (!context.state().canOpenMoves("")) {
-            // The hold aborted the moves at the ends of the runs.
-            lastChunkByRecipient.clear();
+        if (!context.state().canOpenMoves("") || opener.getFreeSlotCount() <= 0 || !isWindowOpen()) {
             return;
         }
-        int minFreeCount = fillsEverySlot
-                ? 1
-                : Math.max(1, context.state().getSettings().getMaxConcurrentMoves() / MIN_FREE_SLOT_DIVISOR);
-        if (opener.getFreeSlotCount() < minFreeCount || !isWindowOpen()) {
+        keptCopies.resumeCopies("", () -> opener.getFreeSlotCount() > 0);
+        int minFreeCount = fillsEverySlot ? 1 : Math.max(1, opener.getMaxSlotCount() / MIN_FREE_SLOT_DIVISOR);
+        if (opener.getFreeSlotCount() < minFreeCount) {
             return;
         }
-        fillSlots(shard -> isUsable(shard) && loads.getSingleMoveCount(shard) < PREFERRED_MAX_MOVES_PER_SHARD);
-        if (context.state().membership.getActiveShards().stream()
-                .anyMatch(shard -> loads.getSingleMoveCount(shard) >= PREFERRED_MAX_MOVES_PER_SHARD)) {
-            fillSlots(this::isUsable);
+        ServerTraffic queued = new ServerTraffic(context);
+        for (int shard : context.state().membership.getActiveShards()) {
+            queued.addSent(shard, loads.getSingleOutgoingLoad(shard));
+            queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
+        }
+        long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
+        fillSlots(queued, maxQueuedLoad);
+        while (opener.getFreeSlotCount() > 0 && queued.getMaxLoad() >= maxQueuedLoad) {
+            maxQueuedLoad *= SERVER_QUEUE_GROWTH_FACTOR;
+            fillSlots(queued, maxQueuedLoad);
         }
     }
 
     /** Returns whether a move would reduce the imbalance if no hold, window or silent shard prevented it. */
     boolean hasUsefulMove() {
-        return createRounds(shard -> true).anyMatch(round -> {
+        return createRounds(shard -> true, shard -> true).anyMatch(round -> {
             int recipient = round.findRecipient();
-            return recipient >= 0 && round.findChunk(recipient, -1) >= 0;
+            return recipient >= 0 && round.findChunk(recipient, -1, donor -> -1) >= 0;
         });
     }
 
-    private void fillSlots(IntPredicate isAvailable) {
-        if (opener.getFreeSlotCount() <= 0) {
-            return;
-        }
-        createRounds(isAvailable).forEachOrdered(round -> {
-            boolean opened = true;
-            while (opened && opener.getFreeSlotCount() > 0) {
-                int recipient = round.findRecipient();
-                opened = recipient >= 0 && openBurst(round, recipient) > 0;
-            }
-        });
+    /** Estimates the load that each shard has yet to give away, beyond its open moves and whatever the rules say. */
+    Int2LongLinkedOpenHashMap estimateSurplusLoads() {
+        List<Integer> shards = getLoadSharingShards(getAllShards());
+        long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
+        Int2LongLinkedOpenHashMap surplusByShard = new Int2LongLinkedOpenHashMap();
+        shards.stream()
+                .filter(shard -> loads.getMinLoad(shard) > meanLoad)
+                .forEach(shard -> surplusByShard.put((int) shard, loads.getMinLoad(shard) - meanLoad));
+        return surplusByShard;
     }
 
-    private int openBurst(BalanceRound round, int recipient) {
+    private void fillSlots(ServerTraffic queued, long maxQueuedLoad) {
+        createRounds(
+                        shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
+                        shard -> isUsable(shard) && queued.getReceivedLoad(shard) < maxQueuedLoad)
+                .forEachOrdered(round -> {
+                    boolean opened = true;
+                    while (opened && opener.getFreeSlotCount() > 0) {
+                        int recipient = round.findRecipient();
+                        opened = recipient >= 0 && openBurst(round, recipient, queued) > 0;
+                    }
+                });
+    }
+
+    private int openBurst(BalanceRound round, int recipient, ServerTraffic queued) {
         int moveCount = 0;
         long byteCount = 0;
         while (moveCount < MAX_BURST_MOVE_COUNT && byteCount < MAX_BURST_BYTES && opener.getFreeSlotCount() > 0) {
             int chunk = round.findChunk(
                     recipient,
                     lastChunkByRecipient.getOrDefault(
-                            recipient, context.state().map.getLastReceivedChunk(recipient)));
+                            recipient, context.state().map.getLastReceivedChunk(recipient)),
+                    donor -> lastChunkByPair.get(getPairKey(donor, recipient)));
             if (chunk < 0) {
                 break;
             }
+            int donor = context.state().map.getOwner(chunk);
             lastChunkByRecipient.put(recipient, chunk);
-            byteCount += opener.openSingleMove(chunk, recipient, "");
+            lastChunkByPair.putAndMoveToLast(getPairKey(donor, recipient), chunk);
+            if (lastChunkByPair.size() > MAX_RUN_COUNT) {
+                lastChunkByPair.removeFirstInt();
+            }
+            long chunkBytes = opener.openSingleMove(chunk, recipient, "");
+            queued.addCopy(donor, recipient, chunkBytes + ShardLoads.CHUNK_COST_BYTES);
+            byteCount += chunkBytes;
             moveCount++;
         }
         return moveCount;
     }
 
+    private static long getPairKey(int donor, int recipient) {
+        return ((long) donor << Integer.SIZE) | recipient;
+    }
+
     /** One round for the chunks that no rule governs, over all shards, and one for each rule, over its shards. */
-    private Stream<BalanceRound> createRounds(IntPredicate isAvailable) {
+    private Stream<BalanceRound> createRounds(IntPredicate canDonate, IntPredicate canReceive) {
         Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
                 .filter(rule -> rule.shards().size() > 1)
-                .map(rule -> createRound(rule, rule.shards().stream(), isAvailable));
-        Stream<Integer> allShards = IntStream.range(
-                        0, context.state().getTopology().getShardsCount())
-                .boxed();
-        return Stream.concat(Stream.of(createRound(null, allShards, isAvailable)), ruled);
+                .map(rule -> createRound(rule, rule.shards().stream(), canDonate, canReceive));
+        return Stream.concat(Stream.of(createRound(null, getAllShards(), canDonate, canReceive)), ruled);
     }
 
     private BalanceRound createRound(
-            PlacementRules.@Nullable Rule rule, Stream<Integer> shards, IntPredicate isAvailable) {
+            PlacementRules.@Nullable Rule rule,
+            Stream<Integer> shards,
+            IntPredicate canDonate,
+            IntPredicate canReceive) {
         return new BalanceRound(
                 context,
                 loads,
                 new ChunkPicker(context, opener, rule),
-                shards.filter(this::sharesLoad).toList(),
-                isAvailable);
+                getLoadSharingShards(shards),
+                canDonate,
+                canReceive);
+    }
+
+    private Stream<Integer> getAllShards() {
+        return IntStream.range(0, context.state().getTopology().getShardsCount())
+                .boxed();
+    }
+
+    private List<Integer> getLoadSharingShards(Stream<Integer> shards) {
+        return shards.filter(this::sharesLoad).toList();
     }
 
     /** A forming shard counts toward the mean, so that the first shards to form do not take its share. */
@@ -123,6 +170,6 @@ final class Balancer {
 
     private boolean isUsable(int shard) {
         return context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_ACTIVE
-                && context.isResponsive(shard);
+                && opener.canAddCopy(shard);
     }
 }

@@ -12,9 +12,7 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
     /** Returns the chunk after {@code lastChunk} and any that already went to {@code recipient} or are moving, or -1. */
     int findAdjacentChunk(int lastChunk, int recipient) {
         ChunkMap map = context.state().map;
-        int end = Math.min(
-                map.getSpace().chunkCount(),
-                lastChunk + 2 + context.state().getSettings().getMaxConcurrentMoves());
+        int end = Math.min(map.getSpace().chunkCount(), lastChunk + 2 + opener.getMaxSlotCount());
         for (int chunk = lastChunk + 1; lastChunk >= 0 && chunk < end; chunk++) {
             int owner = map.getOwner(chunk);
             if (owner != recipient && !opener.isChunkHeld(chunk, owner)) {

@@ -37,6 +37,11 @@ final class Cutover {
         }
         TrackedCopy.Side side = tracked.getSide(report.getShard());
         switch (line.getState()) {
+            case COPY_STATE_COPYING -> {
+                if (report.getShard() == tracked.copy.getDonor()) {
+                    onDonorBehind(tracked, line.getScanned());
+                }
+            }
             case COPY_STATE_CAUGHT_UP -> onCaughtUp(tracked);
             case COPY_STATE_FROZEN, COPY_STATE_PREPARED -> onReceipt(tracked, side, report.getTerm(), line);
             case COPY_STATE_APPLIED -> onApplied(tracked, side);
@@ -67,7 +72,21 @@ final class Cutover {
             return;
         }
         tracked.setStage(MoveStage.CAUGHT_UP);
-        if (!tracked.copy.isCaughtUp()) {
+        markScanned(tracked);
+    }
+
+    private void onDonorBehind(TrackedCopy tracked, boolean isScanned) {
+        if (tracked.stage == MoveStage.CAUGHT_UP) {
+            tracked.setStage(MoveStage.COPYING);
+        }
+        if (isScanned && tracked.stage == MoveStage.COPYING && tracked.copy.isReshard()) {
+            markScanned(tracked);
+        }
+    }
+
+    private void markScanned(TrackedCopy tracked) {
+        if (!tracked.copy.isScanned() && tracked.scannedMoveId != tracked.moveId) {
+            tracked.scannedMoveId = tracked.moveId;
             proposer.submitAction(CoordinatorAction.newBuilder()
                     .setMarkCaughtUp(
                             MarkCaughtUp.newBuilder().setMoveId(tracked.moveId).setByteCount(tracked.totalByteCount)));
@@ -85,15 +104,13 @@ final class Cutover {
         side.receipt = Receipt.newBuilder()
                 .setTerm(receiptTerm)
                 .setFreezePosition(line.getFreezePosition())
-                .setChecksum(line.getChecksum())
                 .build();
         Receipt donor = tracked.donor.receipt;
         Receipt recipient = tracked.recipient.receipt;
         if (donor == null || recipient == null) {
             return;
         }
-        if (donor.getFreezePosition() != recipient.getFreezePosition()
-                || donor.getChecksum() != recipient.getChecksum()) {
+        if (donor.getFreezePosition() != recipient.getFreezePosition()) {
             restartCopy(tracked);
         } else if (tracked.copy.isReshard()) {
             tracked.setStage(MoveStage.RECEIPTED);
@@ -126,7 +143,7 @@ final class Cutover {
     private void restartCopy(TrackedCopy tracked) {
         if (tracked.stage != MoveStage.NO_MOVE && tracked.stage.isBefore(MoveStage.DECIDING)) {
             LOG.warn(
-                    "the recipient's rows differ from the donor's, so the copy is dropped: term={} move={} donor={} recipient={}",
+                    "a batch was damaged or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
                     context.term(),
                     tracked.moveId,
                     tracked.copy.getDonor(),

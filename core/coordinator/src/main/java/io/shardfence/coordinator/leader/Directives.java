@@ -9,7 +9,7 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
 
-/** Derives a shard's list from applied state. The freeze phase is the only part that comes from the leader's memory. */
+/** Derives a shard's list from applied state. Only the freeze phase, the throttle and the deferral of catch-up come from the leader's memory. */
 final class Directives {
     private Directives() {}
 
@@ -24,8 +24,7 @@ final class Directives {
                 .setCoordinatorNode(context.env().nodeId())
                 .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
                 .setChunkCount(topology.getChunkCount())
-                .setInitialChunks(topology.getShards(shard).getInitialChunks())
-                .setServerBytesPerSecond(context.state().getSettings().getServerBytesPerSecond());
+                .setInitialChunks(topology.getShards(shard).getInitialChunks());
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));
         return directive.build();
     }
@@ -38,8 +37,9 @@ final class Directives {
                 .setRecipient(copy.getRecipient())
                 .setMoveId(copy.getMoveId())
                 .setPhase(getPhase(tracked))
+                .setCatchUpDeferred(tracked.catchUpDeferred && !tracked.freezeDirected)
                 .setMapVersion(copy.getMapVersion());
-        if (tracked.job != null && copy.holdsSlot()) {
+        if (tracked.job != null && copy.isOpen()) {
             directive.setBytesPerSecond(tracked.job.throttle.getCopyBytesPerSecond());
         }
         if (!tracked.getSide(shard).knowsRanges) {

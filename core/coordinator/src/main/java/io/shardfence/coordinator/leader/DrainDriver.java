@@ -6,22 +6,36 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.ShardStatus;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
-/** Empties a shard chunk by chunk, giving runs of adjacent chunks to the lightest shards that the rules allow. */
+/** Empties a shard chunk by chunk, giving runs of adjacent chunks, several at a time, to the lightest shards that the rules allow. */
 final class DrainDriver extends JobDriver {
     private static final int MAX_RUN_LENGTH = 16;
+    /** The donor sends its oldest copies first, so these must alternate between recipients to keep several busy. */
+    private static final int MAX_RUN_COUNT = 4;
 
     private final ShardLoads loads;
-    private int nextChunk;
-    private int recipient = -1;
-    private int runLength;
+    private final KeptCopies keptCopies;
+    private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    /** Where the next run begins. It wraps, so chunks whose moves were aborted get another turn. */
+    private int cursor;
 
-    DrainDriver(String id, LeaderContext context, Proposer proposer, MoveOpener opener, ShardLoads loads) {
+    /** The chunks of the drained shard from {@code start} to {@code end} (exclusive) are to go to {@code recipient}. */
+    private record Run(int recipient, int start, int end) {}
+
+    DrainDriver(
+            String id,
+            LeaderContext context,
+            Proposer proposer,
+            MoveOpener opener,
+            ShardLoads loads,
+            KeptCopies keptCopies) {
         super(id, context, proposer, opener);
         this.loads = loads;
+        this.keptCopies = keptCopies;
     }
 
     /** Returns the active shards that may receive {@code chunk}. A rule that allows none of them does not block a drain. */
@@ -44,32 +58,40 @@ final class DrainDriver extends JobDriver {
             proposeCommit(List.of());
             return;
         }
-        if (!hasFreeSlot(job) || !context.isResponsive(shard)) {
-            return;
-        }
-        long targetLoad = getTargetLoad(shard);
-        // The cursor wraps, so chunks whose moves were aborted get another turn.
-        int maxVisitCount = Math.min(
-                map.getChunkCount(shard), context.state().getSettings().getMaxConcurrentMoves() + copies.size());
-        for (int count = 0; count < maxVisitCount && hasFreeSlot(job); count++) {
-            int chunk = map.findNextChunk(shard, nextChunk);
-            chunk = chunk >= 0 ? chunk : map.findNextChunk(shard, 0);
-            nextChunk = chunk + 1;
-            if (!opener.isChunkHeld(chunk, shard)
-                    && chooseRecipient(getAllowedRecipients(context.state(), chunk, shard), targetLoad)) {
-                opener.openSingleMove(chunk, recipient, id);
-                runLength++;
+        keptCopies.resumeCopies(id, () -> canOpenMove(job));
+        while (canOpenMove(job) && opener.canAddCopy(shard)) {
+            if (runs.isEmpty()) {
+                planRuns(shard);
             }
+            if (runs.isEmpty()) {
+                return;
+            }
+            continueRun(runs.removeFirst(), shard);
         }
     }
 
     @Override
     JobProgress getProgress(ActiveJob job) {
         JobProgress logged = job.getDescription().getProgress();
-        long remainingBytes = context.reports().getReport(job.getShard()).getByteCount();
+        long ownedBytes = context.reports().getReport(job.getShard()).getByteCount();
+        long copiedBytes = 0;
+        for (TrackedCopy tracked : copies) {
+            if (!tracked.copy.isCommitted()) {
+                copiedBytes += tracked.getDoneByteCount();
+            } else if (!tracked.donor.applied) {
+                // The donor's report still counts these rows.
+                ownedBytes = Math.max(0, ownedBytes - tracked.copy.getByteCount());
+            }
+        }
         return logged.toBuilder()
-                .setBytesTotal(logged.getBytesDone() + remainingBytes)
+                .setBytesDone(logged.getBytesDone() + Math.min(copiedBytes, ownedBytes))
+                .setBytesTotal(logged.getBytesDone() + ownedBytes)
                 .build();
+    }
+
+    @Override
+    int getRemainingCopyCount(ActiveJob job) {
+        return context.state().map.getChunkCount(job.getShard());
     }
 
     @Override
@@ -85,19 +107,50 @@ final class DrainDriver extends JobDriver {
                 / active.size();
     }
 
-    private boolean chooseRecipient(List<Integer> allowed, long targetLoad) {
-        boolean continuesRun = recipient >= 0
-                && runLength < MAX_RUN_LENGTH
-                && allowed.contains(recipient)
-                && context.isResponsive(recipient)
-                && loads.getMaxLoad(recipient) < targetLoad;
-        if (!continuesRun) {
-            recipient = allowed.stream()
-                    .filter(context::isResponsive)
+    /** Plans consecutive runs for different recipients. A run ends early where its recipient reaches the target load. */
+    private void planRuns(int shard) {
+        ChunkMap map = context.state().map;
+        long targetLoad = getTargetLoad(shard);
+        long chunkLoad = loads.getLoad(shard) / map.getChunkCount(shard);
+        int start = findFreeChunk(shard, cursor);
+        start = start >= 0 ? start : findFreeChunk(shard, 0);
+        while (start >= 0 && runs.size() < MAX_RUN_COUNT) {
+            int recipient = getAllowedRecipients(context.state(), start, shard).stream()
+                    .filter(allowed ->
+                            opener.canAddCopy(allowed) && runs.stream().noneMatch(run -> run.recipient() == allowed))
                     .min(Comparator.comparingLong(loads::getMaxLoad))
                     .orElse(-1);
-            runLength = 0;
+            long length = recipient < 0 ? 0 : (targetLoad - loads.getMaxLoad(recipient)) / chunkLoad;
+            if (length <= 0 && !runs.isEmpty()) {
+                return;
+            }
+            cursor = Math.min(
+                    context.state().placementRules.findNextBoundary(start),
+                    start + (int) Math.max(1, Math.min(MAX_RUN_LENGTH, length)));
+            if (recipient < 0) {
+                return;
+            }
+            runs.add(new Run(recipient, start, cursor));
+            start = findFreeChunk(shard, cursor);
         }
-        return recipient >= 0;
+    }
+
+    private void continueRun(Run run, int shard) {
+        int chunk = findFreeChunk(shard, run.start());
+        if (chunk >= 0
+                && chunk < run.end()
+                && opener.canAddCopy(run.recipient())
+                && getAllowedRecipients(context.state(), chunk, shard).contains(run.recipient())) {
+            opener.openSingleMove(chunk, run.recipient(), id);
+            runs.add(new Run(run.recipient(), chunk + 1, run.end()));
+        }
+    }
+
+    private int findFreeChunk(int shard, int start) {
+        int chunk = context.state().map.findNextChunk(shard, start);
+        while (chunk >= 0 && opener.isChunkHeld(chunk, shard)) {
+            chunk = context.state().map.findNextChunk(shard, chunk + 1);
+        }
+        return chunk;
     }
 }

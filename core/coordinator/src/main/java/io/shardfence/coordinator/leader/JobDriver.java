@@ -17,6 +17,7 @@ abstract class JobDriver {
     final MoveOpener opener;
     final JobThrottle throttle = new JobThrottle();
     final Set<TrackedCopy> copies = new LinkedHashSet<>();
+    final ProgressMeter meter;
     private final Proposer proposer;
     private boolean commitProposed;
 
@@ -25,12 +26,16 @@ abstract class JobDriver {
         this.context = context;
         this.proposer = proposer;
         this.opener = opener;
+        meter = new ProgressMeter(context);
     }
 
     /** Opens moves, freezes or commits as far as is possible now. The job is neither held nor paused. */
     abstract void advanceJob(ActiveJob job);
 
     abstract JobProgress getProgress(ActiveJob job);
+
+    /** Returns the number of copies that have yet to be made. */
+    abstract int getRemainingCopyCount(ActiveJob job);
 
     /** Returns the shards without which the job cannot finish. */
     abstract Collection<Integer> getRequiredShards(ActiveJob job);
@@ -45,9 +50,21 @@ abstract class JobDriver {
 
     void onStageChanged(TrackedCopy tracked, MoveStage previous) {}
 
+    /** The log has recorded the end of the copy's scan. */
+    void onScanned(TrackedCopy tracked) {}
+
+    /** The donor has reported on the copy's present move. */
+    void onDonorReport(TrackedCopy tracked) {}
+
+    final boolean canOpenMove(ActiveJob job) {
+        return !throttle.isOverdrawn() && hasFreeSlot(job);
+    }
+
     final boolean hasFreeSlot(ActiveJob job) {
         int jobLimit = job.getDescription().getMaxConcurrentMoves();
-        int limit = Math.min(throttle.getMaxMoveCount(), jobLimit == 0 ? Integer.MAX_VALUE : jobLimit);
+        int limit = Math.min(
+                throttle.getBytesPerSecond() == 0 ? Integer.MAX_VALUE : JobThrottle.MAX_THROTTLED_MOVE_COUNT,
+                jobLimit == 0 ? Integer.MAX_VALUE : jobLimit);
         return opener.getFreeSlotCount() > 0 && opener.getSlotCount(id) < limit;
     }
 

@@ -12,6 +12,7 @@ final class JobDrivers {
     private final Cutover cutover;
     private final ShardLoads loads;
     private final DirectiveSender directives;
+    private final KeptCopies keptCopies;
     private final Map<String, JobDriver> drivers = new LinkedHashMap<>();
     private long lastTickMs;
 
@@ -21,13 +22,15 @@ final class JobDrivers {
             MoveOpener opener,
             Cutover cutover,
             ShardLoads loads,
-            DirectiveSender directives) {
+            DirectiveSender directives,
+            KeptCopies keptCopies) {
         this.context = context;
         this.proposer = proposer;
         this.opener = opener;
         this.cutover = cutover;
         this.loads = loads;
         this.directives = directives;
+        this.keptCopies = keptCopies;
         lastTickMs = context.getNowMs();
     }
 
@@ -39,8 +42,8 @@ final class JobDrivers {
         return drivers.computeIfAbsent(
                 job,
                 id -> isReshard
-                        ? new ReshardDriver(id, context, proposer, opener, cutover)
-                        : new DrainDriver(id, context, proposer, opener, loads));
+                        ? new ReshardDriver(id, context, proposer, opener, cutover, directives)
+                        : new DrainDriver(id, context, proposer, opener, loads, keptCopies));
     }
 
     /** Older jobs get slots first. */
@@ -48,10 +51,14 @@ final class JobDrivers {
         for (ActiveJob job : context.state().jobs.getActive()) {
             JobDriver driver = getDriver(job);
             if (driver.throttle.getBytesPerSecond() != job.getDescription().getBytesPerSecond()) {
-                updateThrottle(job, driver, 0);
+                shareRate(job, driver);
             }
             if (context.state().canOpenMoves(job.getId())) {
+                int slotCount = opener.getSlotCount(job.getId());
                 driver.advanceJob(job);
+                if (opener.getSlotCount(job.getId()) > slotCount) {
+                    shareRate(job, driver);
+                }
             }
         }
     }
@@ -59,17 +66,27 @@ final class JobDrivers {
     void onTick() {
         long elapsedMs = context.getNowMs() - lastTickMs;
         lastTickMs += elapsedMs;
-        context.state().jobs.getActive().forEach(job -> updateThrottle(job, getDriver(job), elapsedMs));
+        for (ActiveJob job : context.state().jobs.getActive()) {
+            JobDriver driver = getDriver(job);
+            driver.throttle.addCredit(elapsedMs);
+            shareRate(job, driver);
+            if (!context.state().canOpenMoves(job.getId())) {
+                driver.meter.restart();
+            }
+        }
         drivers.values()
                 .removeIf(driver ->
                         driver.copies.isEmpty() && context.state().jobs.findActive(driver.id) == null);
     }
 
-    private void updateThrottle(ActiveJob job, JobDriver driver, long elapsedMs) {
-        if (driver.throttle.updateLimits(
-                job.getDescription().getBytesPerSecond(), opener.getSlotCount(job.getId()), elapsedMs)) {
+    private void shareRate(ActiveJob job, JobDriver driver) {
+        if (driver.throttle.shareRate(
+                job.getDescription().getBytesPerSecond(),
+                driver.copies,
+                opener.getSlotCount(job.getId()),
+                context.getNowMs())) {
             driver.copies.stream()
-                    .filter(tracked -> tracked.copy.holdsSlot())
+                    .filter(tracked -> tracked.copy.isOpen())
                     .forEach(tracked -> directives.markChanged(tracked.copy.getDonor()));
         }
     }

@@ -4,22 +4,22 @@ import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.JobPlan;
 import io.shardfence.coordinator.state.JobPlanner;
-import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CopyRate;
 import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobState;
-import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.PlanReply;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** Describes jobs with their live progress, and estimates what a job would move. */
 record JobQueries(LeaderContext context, JobDrivers drivers) {
-    /** Rough rates for dry runs, for one shard that donates or receives. */
-    private static final long ESTIMATED_BYTES_PER_SECOND = 50 << 20;
-
-    private static final long ESTIMATED_MOVES_PER_SECOND = 2_000;
+    /** For one server, until the cluster has measured its own rate. */
+    private static final long ASSUMED_BYTES_PER_SECOND = 50 << 20;
 
     Job describeJob(Job job) {
         ActiveJob active = context.state().jobs.findActive(job.getId());
@@ -27,18 +27,37 @@ record JobQueries(LeaderContext context, JobDrivers drivers) {
             return job;
         }
         JobDriver driver = drivers.getDriver(active);
-        Job.Builder described = job.toBuilder().setProgress(driver.getProgress(active));
+        JobProgress progress = driver.getProgress(active);
+        Job.Builder described = job.toBuilder()
+                .setProgress(progress)
+                .setForecast(driver.meter.createForecast(
+                        progress.getBytesTotal() - progress.getBytesDone(), driver.getRemainingCopyCount(active)));
         if (active.isPaused()) {
             described.setWaitingFor("the operator to resume it");
         } else if (context.state().holds.isHeld()) {
-            described.setState(JobState.JOB_STATE_PAUSED).setWaitingFor("the release of every hold");
+            described.setState(JobState.JOB_STATE_PAUSED).setWaitingFor(WaitReasons.HOLDS);
         } else {
-            driver.getRequiredShards(active).stream()
-                    .filter(shard -> context.reports().getLeaderNode(shard) == 0)
-                    .findFirst()
-                    .ifPresent(shard -> described.setWaitingFor("shard " + shard + ", which does not report"));
+            WaitReasons.explainShards(context, driver.getRequiredShards(active))
+                    .or(() -> WaitReasons.explainMoves(driver.copies))
+                    .or(() -> explainIdleJob(active, driver))
+                    .ifPresent(described::setWaitingFor);
         }
         return described.build();
+    }
+
+    private Optional<String> explainIdleJob(ActiveJob job, JobDriver driver) {
+        if (driver.opener.getSlotCount(job.getId()) > 0) {
+            return Optional.empty();
+        }
+        if (driver.throttle.isOverdrawn()) {
+            return Optional.of(WaitReasons.THROTTLE);
+        }
+        if (driver.opener.getFreeSlotCount() <= 0) {
+            return Optional.of(WaitReasons.FREE_SLOT);
+        }
+        return job.isDrain()
+                ? WaitReasons.explainShards(context, context.state().membership.getActiveShards())
+                : Optional.empty();
     }
 
     AdminReply.Builder planJob(Command command) {
@@ -48,9 +67,8 @@ record JobQueries(LeaderContext context, JobDrivers drivers) {
         }
         PlanReply.Builder reply =
                 command.hasDrain() ? describeDrain(command.getDrain().getShard()) : describeReshard(plan);
-        int moveCount =
-                command.hasDrain() ? reply.getChunkCount() : plan.transfers().size();
-        return AdminReply.newBuilder().setPlan(reply.setEstimatedDurationMs(estimateDurationMs(reply, moveCount)));
+        estimateDuration(reply, command, plan);
+        return AdminReply.newBuilder().setPlan(reply);
     }
 
     private PlanReply.Builder describeDrain(int shard) {
@@ -83,16 +101,52 @@ record JobQueries(LeaderContext context, JobDrivers drivers) {
         return reply.addAllDonors(donors).addAllRecipients(recipients);
     }
 
-    private long estimateDurationMs(PlanReply.Builder plan, int moveCount) {
-        int serverCount = Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER)
-                .size();
-        int streamCount =
-                Math.max(1, Math.min(serverCount, Math.min(plan.getDonorsCount(), plan.getRecipientsCount())));
-        long limit = context.state().getSettings().getServerBytesPerSecond();
-        long streamBytesPerSecond =
-                limit == 0 ? ESTIMATED_BYTES_PER_SECOND : Math.min(limit, ESTIMATED_BYTES_PER_SECOND);
-        double seconds = (double) plan.getEstimatedBytes() / (streamCount * streamBytesPerSecond)
-                + (double) moveCount / ESTIMATED_MOVES_PER_SECOND;
-        return (long) Math.ceil(1000 * seconds);
+    /** The job lasts as long as its busiest server needs, or as long as the stricter of the two limits allows. */
+    private void estimateDuration(PlanReply.Builder reply, Command command, JobPlan plan) {
+        CopyRate measured = context.state().getCopyRate();
+        boolean isMeasured = measured.getBytesPerSecond() > 0;
+        applyRate(
+                reply,
+                computeMaxServerLoad(reply, command, plan, ShardLoads.CHUNK_COST_BYTES),
+                isMeasured ? measured.getBytesPerSecond() : ASSUMED_BYTES_PER_SECOND,
+                isMeasured
+                        ? "%s for each server, measured over the latest " + Math.max(1, measured.getDurationMs() / 1000)
+                                + " s of moves"
+                        : "an assumed %s for each server, because no moves have been measured yet");
+        applyRate(
+                reply,
+                computeMaxServerLoad(reply, command, plan, 0),
+                context.state().getSettings().getServerBytesPerSecond(),
+                "the limit of %s for each server");
+        applyRate(reply, reply.getEstimatedBytes(), JobPlanner.getBytesPerSecond(command), "the job's throttle of %s");
+    }
+
+    private long computeMaxServerLoad(PlanReply.Builder reply, Command command, JobPlan plan, long moveCostBytes) {
+        ServerTraffic traffic = new ServerTraffic(context);
+        for (JobPlan.Transfer transfer : plan.transfers()) {
+            traffic.addCopy(
+                    transfer.donor(),
+                    transfer.recipient(),
+                    context.estimateByteCount(transfer.donor(), transfer.getChunkCount()) + moveCostBytes);
+        }
+        if (command.hasDrain()) {
+            long load = reply.getEstimatedBytes() + moveCostBytes * reply.getChunkCount();
+            for (int recipient : reply.getRecipientsList()) {
+                traffic.addCopy(command.getDrain().getShard(), recipient, load / reply.getRecipientsCount());
+            }
+        }
+        return traffic.getMaxLoad();
+    }
+
+    /** Lengthens the estimate to what {@code bytesPerSecond} needs. {@code basis} has a placeholder for that rate. */
+    private static void applyRate(PlanReply.Builder reply, long byteCount, long bytesPerSecond, String basis) {
+        long durationMs =
+                bytesPerSecond == 0 ? -1 : (long) Math.ceil(1000.0 * (double) byteCount / (double) bytesPerSecond);
+        if (durationMs >= reply.getEstimatedDurationMs()) {
+            String rate = bytesPerSecond < (1 << 20)
+                    ? bytesPerSecond + " B/s"
+                    : String.format(Locale.ROOT, "%.1f MiB/s", (double) bytesPerSecond / (1 << 20));
+            reply.setEstimatedDurationMs(durationMs).setEstimateBasis(basis.replace("%s", rate));
+        }
     }
 }

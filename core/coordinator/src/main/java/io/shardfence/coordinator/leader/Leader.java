@@ -24,6 +24,10 @@ public final class Leader implements StateListener {
     private final StallMonitor stalls;
     private final RollbackDetector rollbackDetector;
     private final Balancer balancer;
+    private final MoveOpener opener;
+    private final KeptCopies keptCopies;
+    private final ProgressMeter balancerMeter;
+    private final CopyRateRecorder rateRecorder;
     private final TopologyDriver topologyDriver;
     private final TopologyPublisher topologyPublisher;
     private final CommandHandler commands;
@@ -40,13 +44,16 @@ public final class Leader implements StateListener {
         proposer = new Proposer(context);
         directives = new DirectiveSender(context);
         ShardLoads loads = new ShardLoads(context);
-        MoveOpener opener = new MoveOpener(context, proposer, loads);
+        opener = new MoveOpener(context, proposer, loads);
+        keptCopies = new KeptCopies(context, proposer, opener);
+        balancerMeter = new ProgressMeter(context);
+        rateRecorder = new CopyRateRecorder(context, proposer);
         Cutover cutover = new Cutover(context, proposer, directives);
-        jobs = new JobDrivers(context, proposer, opener, cutover, loads, directives);
-        moves = new MoveTracker(context, directives, loads, cutover, jobs);
+        jobs = new JobDrivers(context, proposer, opener, cutover, loads, directives, keptCopies);
+        moves = new MoveTracker(context, directives, loads, cutover, jobs, balancerMeter, rateRecorder);
         stalls = new StallMonitor(context, proposer, moves, cutover);
         rollbackDetector = new RollbackDetector(context, proposer, directives);
-        balancer = new Balancer(context, opener, loads);
+        balancer = new Balancer(context, opener, loads, keptCopies);
         topologyDriver = new TopologyDriver(context, proposer);
         topologyPublisher = new TopologyPublisher(context);
         commands = new CommandHandler(context, proposer, directives, moves);
@@ -54,7 +61,15 @@ public final class Leader implements StateListener {
         JobQueries jobQueries = new JobQueries(context, jobs);
         health = new HealthQueries(context, prober);
         queries = new QueryHandler(
-                context, new StatusQueries(context, health, moves, directives, balancer, jobQueries), jobQueries);
+                context,
+                new StatusQueries(
+                        context,
+                        health,
+                        moves,
+                        directives,
+                        new BalancerQueries(context, balancer, moves, opener, loads, balancerMeter),
+                        jobQueries),
+                jobQueries);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobsAndBalancer);
     }
 
@@ -65,6 +80,8 @@ public final class Leader implements StateListener {
         proposer.flushActions();
         moves.inheritCopies();
         jobs.onTick();
+        // Before the first lists, so that these do not defer the catch-ups of the previous term.
+        jobs.advanceJobs();
         directives.markNewShards();
     }
 
@@ -153,6 +170,11 @@ public final class Leader implements StateListener {
             jobs.advanceJobs();
             balancer.openMoves(true);
         }
+        if (opener.getSlotCount("") == 0) {
+            balancerMeter.restart();
+        }
+        rateRecorder.onTick(opener.getFreeSlotCount() < opener.getMaxSlotCount());
+        keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
         topologyDriver.onTick();
         directives.onTick();
@@ -182,6 +204,7 @@ public final class Leader implements StateListener {
     @Override
     public void onSettingsChanged() {
         directives.markAllChanged();
+        topologyPublisher.onSettingsChanged();
     }
 
     private void advanceJobsAndBalancer() {

@@ -44,6 +44,10 @@ public record LeaderContext(
         return env.scheduler().getNowMs();
     }
 
+    long getNowUs() {
+        return Math.max(state.getTimeUs(), env.scheduler().getWallTimeUs());
+    }
+
     void hitProbe(CoordinatorProbe probe) {
         env.tracer().hitProbe(probe);
     }

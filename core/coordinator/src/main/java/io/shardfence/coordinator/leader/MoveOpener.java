@@ -9,14 +9,23 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Proposes OpenMove, and accounts for the slots, chunks and load of the proposals that are not yet applied. */
+/** Proposes OpenMove, and accounts for the slots, chunks and load that the applied state does not show. */
 final class MoveOpener {
+    /**
+     * These hold whatever {@code max_concurrent_moves} says. A server sends a few copies at a time, so further moves would
+     * only queue, and each lengthens every list, report and stop.
+     */
+    private static final int MAX_SLOT_COUNT = 4096;
+
+    private static final int MAX_MOVES_PER_SHARD = 256;
+
     private final LeaderContext context;
     private final Proposer proposer;
     private final ShardLoads loads;
     private final IntLinkedOpenHashSet proposedChunks = new IntLinkedOpenHashSet();
-    private final Map<String, Integer> proposedSlotsByJob = new LinkedHashMap<>();
-    private int proposedSlotCount;
+    private final Map<String, Integer> unloggedSlotsByJob = new LinkedHashMap<>();
+    private int unloggedSlotCount;
+    private int catchUpCount;
 
     MoveOpener(LeaderContext context, Proposer proposer, ShardLoads loads) {
         this.context = context;
@@ -24,14 +33,35 @@ final class MoveOpener {
         this.loads = loads;
     }
 
+    int getMaxSlotCount() {
+        return Math.min(MAX_SLOT_COUNT, context.state().getSettings().getMaxConcurrentMoves());
+    }
+
     int getFreeSlotCount() {
-        return context.state().getSettings().getMaxConcurrentMoves()
-                - context.state().copies.getSlotCount()
-                - proposedSlotCount;
+        return getMaxSlotCount() - context.state().copies.getSlotCount() - unloggedSlotCount;
     }
 
     int getSlotCount(String job) {
-        return context.state().copies.getSlotCount(job) + proposedSlotsByJob.getOrDefault(job, 0);
+        return context.state().copies.getSlotCount(job) + unloggedSlotsByJob.getOrDefault(job, 0);
+    }
+
+    /** Returns the number of open moves that hold a slot. */
+    int getMovesInFlight() {
+        return context.state().getMovesInFlight() + catchUpCount;
+    }
+
+    /** Returns whether a new copy of one chunk may have {@code shard} as its donor or recipient. */
+    boolean canAddCopy(int shard) {
+        return loads.getSingleMoveCount(shard) < MAX_MOVES_PER_SHARD && context.isResponsive(shard);
+    }
+
+    /** Takes or releases the slot with which a reshard's scanned copy sends its changes. */
+    void setCatchingUp(TrackedCopy tracked, boolean catchingUp) {
+        if (tracked.catchingUp != catchingUp) {
+            tracked.catchingUp = catchingUp;
+            catchUpCount += catchingUp ? 1 : -1;
+            countSlots(tracked.copy.getJob(), catchingUp ? 1 : -1);
+        }
     }
 
     boolean isChunkHeld(int chunk, int owner) {
@@ -46,6 +76,7 @@ final class MoveOpener {
                 .setDonor(donor)
                 .setRecipient(recipient)
                 .setJob(job)
+                .setKeepsCopy(true)
                 .setByteCount(context.reports().getSizeBound(donor, chunk))
                 .build();
         proposedChunks.add(chunk);
@@ -57,14 +88,14 @@ final class MoveOpener {
         return open.getByteCount();
     }
 
-    void openReshardMove(Copy copy, Consumer<ActionResult> callback) {
+    void openExistingCopy(Copy copy, Consumer<ActionResult> callback) {
         OpenMove open = OpenMove.newBuilder()
                 .setCopyId(copy.getId())
                 .setDonor(copy.getDonor())
                 .setRecipient(copy.getRecipient())
                 .setJob(copy.getJob())
                 .build();
-        proposeMove(open, copy.isCaughtUp() ? 0 : 1, callback);
+        proposeMove(open, copy.isScanned() ? 0 : 1, callback);
     }
 
     private void proposeMove(OpenMove open, int slotCount, Consumer<ActionResult> callback) {
@@ -76,8 +107,8 @@ final class MoveOpener {
     }
 
     private void countSlots(String job, int increment) {
-        proposedSlotCount += increment;
-        proposedSlotsByJob.merge(job, increment, Integer::sum);
-        proposedSlotsByJob.remove(job, 0);
+        unloggedSlotCount += increment;
+        unloggedSlotsByJob.merge(job, increment, Integer::sum);
+        unloggedSlotsByJob.remove(job, 0);
     }
 }

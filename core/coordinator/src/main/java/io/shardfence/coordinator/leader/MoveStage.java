@@ -1,8 +1,8 @@
 package io.shardfence.coordinator.leader;
 
-/** How far a copy's move has come, as the leader knows it. For one move id the stage only advances. */
+/** How far a copy's move has come, as the leader knows it. For one move id the stage only advances, except that a donor can revoke CAUGHT_UP. */
 enum MoveStage {
-    /** A reshard's copy that has not started, or is paused. */
+    /** A kept copy, or a reshard's copy that has not started or is paused. */
     NO_MOVE,
     COPYING,
     CAUGHT_UP,

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.CopyReport;
+import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.protocol.wire.ShardReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
@@ -14,14 +15,25 @@ final class MoveTracker {
     private final ShardLoads loads;
     private final Cutover cutover;
     private final JobDrivers jobs;
+    private final ProgressMeter balancerMeter;
+    private final CopyRateRecorder rateRecorder;
     private final Long2ObjectLinkedOpenHashMap<TrackedCopy> copies = new Long2ObjectLinkedOpenHashMap<>();
 
-    MoveTracker(LeaderContext context, DirectiveSender directives, ShardLoads loads, Cutover cutover, JobDrivers jobs) {
+    MoveTracker(
+            LeaderContext context,
+            DirectiveSender directives,
+            ShardLoads loads,
+            Cutover cutover,
+            JobDrivers jobs,
+            ProgressMeter balancerMeter,
+            CopyRateRecorder rateRecorder) {
         this.context = context;
         this.directives = directives;
         this.loads = loads;
         this.cutover = cutover;
         this.jobs = jobs;
+        this.balancerMeter = balancerMeter;
+        this.rateRecorder = rateRecorder;
     }
 
     Collection<TrackedCopy> getAll() {
@@ -41,7 +53,7 @@ final class MoveTracker {
     }
 
     void onCopyAdded(Copy copy) {
-        boolean isSized = !copy.isReshard() || copy.isCaughtUp() || copy.isCommitted();
+        boolean isSized = !copy.isReshard() || copy.isScanned() || copy.isCommitted();
         long byteCount =
                 isSized ? copy.getByteCount() : context.estimateByteCount(copy.getDonor(), copy.getChunkCount());
         TrackedCopy tracked = new TrackedCopy(
@@ -58,11 +70,16 @@ final class MoveTracker {
 
     void onCopyChanged(Copy copy) {
         TrackedCopy tracked = getTracked(copy);
-        boolean isThrottled = tracked.job != null && tracked.job.throttle.getCopyBytesPerSecond() != 0;
+        if (copy.isCommitted() && !copy.isReshard()) {
+            getMeter(tracked).recordProgress(0, 1);
+        }
+        if (copy.isCommitted()) {
+            rateRecorder.recordLoad(copy, ShardLoads.CHUNK_COST_BYTES);
+        }
         if (tracked.moveId != copy.getMoveId() || copy.isCommitted()) {
             followMove(tracked);
-        } else if (isThrottled) {
-            directives.markChanged(copy.getDonor());
+        } else if (tracked.job != null && copy.isScanned()) {
+            tracked.job.onScanned(tracked);
         }
     }
 
@@ -81,6 +98,9 @@ final class MoveTracker {
             if (tracked != null) {
                 recordProgress(tracked, report, line);
                 cutover.onCopyReport(tracked, report, line);
+                if (tracked.job != null && isDonorReportOfMove(tracked, report, line)) {
+                    tracked.job.onDonorReport(tracked);
+                }
             }
         }
     }
@@ -97,23 +117,68 @@ final class MoveTracker {
     }
 
     private void recordProgress(TrackedCopy tracked, ShardReport report, CopyReport line) {
-        tracked.getSide(report.getShard()).knowsRanges = true;
-        boolean progressed = line.getAwaitingCredit();
-        if (report.getShard() == tracked.copy.getRecipient()) {
+        TrackedCopy.Side side = tracked.getSide(report.getShard());
+        boolean isDonor = report.getShard() == tracked.copy.getDonor();
+        long byteCounter = isDonor ? line.getSentByteCount() : line.getByteCount();
+        long addedBytes = Math.max(0, byteCounter - side.byteCounter);
+        // What an earlier term copied is not charged to this leader's throttle and meters.
+        if (addedBytes > 0 && report.getTerm() == context.term()) {
+            recordTransfer(tracked, side, addedBytes);
+        }
+        side.byteCounter = byteCounter;
+        side.knowsRanges = true;
+        boolean progressed;
+        if (isDonor) {
+            progressed = addedBytes > 0 || line.getAwaitingCredit() || isPaced(line.getWaitReason());
+            recordDonorState(tracked, report, line);
+        } else {
             progressed = line.getBatchCount() > tracked.batchCount;
             tracked.batchCount = line.getBatchCount();
-            // What an earlier term copied is not charged to this leader's throttle.
-            if (tracked.job != null && report.getTerm() == context.term()) {
-                tracked.job.throttle.chargeBytes(Math.max(0, line.getByteCount() - tracked.copiedByteCount));
-            }
             tracked.copiedByteCount = line.getByteCount();
-        } else if (line.getByteCount() != tracked.totalByteCount) {
-            loads.projectCopy(tracked, -1);
-            tracked.totalByteCount = line.getByteCount();
-            loads.projectCopy(tracked, 1);
         }
         if (progressed && tracked.stage == MoveStage.COPYING) {
             tracked.lastProgressMs = context.getNowMs();
         }
+    }
+
+    private void recordDonorState(TrackedCopy tracked, ShardReport report, CopyReport line) {
+        if (line.getByteCount() != tracked.totalByteCount) {
+            loads.projectCopy(tracked, -1);
+            tracked.totalByteCount = line.getByteCount();
+            loads.projectCopy(tracked, 1);
+        }
+        tracked.reportedRemainingBytes = line.getRemainingByteCount();
+        if (isDonorReportOfMove(tracked, report, line)) {
+            tracked.waitReason = line.getWaitReason();
+        }
+    }
+
+    private void recordTransfer(TrackedCopy tracked, TrackedCopy.Side side, long reportedBytes) {
+        long previousByteCount = tracked.getTransferredByteCount();
+        side.transferredByteCount += reportedBytes;
+        long addedBytes = tracked.getTransferredByteCount() - previousByteCount;
+        if (addedBytes > 0) {
+            getMeter(tracked).recordProgress(addedBytes, 0);
+            rateRecorder.recordLoad(tracked.copy, addedBytes);
+            if (tracked.job != null) {
+                tracked.job.throttle.chargeBytes(addedBytes);
+            }
+        }
+    }
+
+    private ProgressMeter getMeter(TrackedCopy tracked) {
+        return tracked.job == null ? balancerMeter : tracked.job.meter;
+    }
+
+    private static boolean isDonorReportOfMove(TrackedCopy tracked, ShardReport report, CopyReport line) {
+        return report.getShard() == tracked.copy.getDonor()
+                && tracked.moveId != 0
+                && line.getMoveId() == tracked.moveId;
+    }
+
+    private static boolean isPaced(CopyWaitReason reason) {
+        return reason == CopyWaitReason.COPY_WAIT_REASON_QUEUED
+                || reason == CopyWaitReason.COPY_WAIT_REASON_THROTTLED
+                || reason == CopyWaitReason.COPY_WAIT_REASON_HOT_ROWS;
     }
 }

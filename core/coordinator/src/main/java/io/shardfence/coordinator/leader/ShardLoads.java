@@ -19,6 +19,8 @@ final class ShardLoads {
         long outgoingLoad;
         long incomingLoad;
         int singleMoveCount;
+        long singleOutgoingLoad;
+        long singleIncomingLoad;
     }
 
     ShardLoads(LeaderContext context) {
@@ -38,9 +40,18 @@ final class ShardLoads {
         return getLoad(shard) + getProjection(shard).incomingLoad;
     }
 
-    /** Returns the shard's proposed and unclosed moves, other than those of reshards. */
+    /** Returns the shard's proposed moves and its copies, other than those of reshards. */
     int getSingleMoveCount(int shard) {
         return getProjection(shard).singleMoveCount;
+    }
+
+    /** Returns the load of those moves and copies that leave the shard. */
+    long getSingleOutgoingLoad(int shard) {
+        return getProjection(shard).singleOutgoingLoad;
+    }
+
+    long getSingleIncomingLoad(int shard) {
+        return getProjection(shard).singleIncomingLoad;
     }
 
     /** Adds a copy to the projection if {@code sign} is 1, and removes it if {@code sign} is -1. */
@@ -59,6 +70,10 @@ final class ShardLoads {
         getProjection(donor).singleMoveCount += moveCount;
         getProjection(recipient).incomingLoad += load;
         getProjection(recipient).singleMoveCount += moveCount;
+        if (moveCount != 0) {
+            getProjection(donor).singleOutgoingLoad += load;
+            getProjection(recipient).singleIncomingLoad += load;
+        }
     }
 
     private Projection getProjection(int shard) {

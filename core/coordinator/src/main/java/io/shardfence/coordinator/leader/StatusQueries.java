@@ -33,7 +33,7 @@ record StatusQueries(
         HealthQueries health,
         MoveTracker moves,
         DirectiveSender directives,
-        Balancer balancer,
+        BalancerQueries balancerQueries,
         JobQueries jobs) {
     private static final int MAX_WAITING_GROUP_COUNT = 1000;
     private static final int MAX_NAMED_SHARD_COUNT = 10;
@@ -52,20 +52,20 @@ record StatusQueries(
         List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
                 .filter(group -> !group.isAvailable() || group.hasUnusableMember())
                 .toList();
-        boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !balancer.hasUsefulMove();
+        StatusReply.Builder status = StatusReply.newBuilder();
+        boolean hasUsefulMove = balancerQueries.describeBalancer(status);
+        boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasUsefulMove;
         boolean balanced = isSettled
                 && unavailableCount == 0
                 && state.jobs.getActive().isEmpty()
                 && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
-        StatusReply.Builder status = StatusReply.newBuilder()
-                .setLeader(getNodeName(context.env().nodeId()))
+        status.setLeader(getNodeName(context.env().nodeId()))
                 .setTerm(context.term())
                 .setMapVersion(state.getMapVersion())
                 .addAllHolds(state.getHolds())
-                .setMovesInFlight(state.getMovesInFlight())
                 .setMovesCommitted(state.getMovesCommitted())
                 .setBytesMoved(state.getBytesMoved())
-                .setTimeUs(Math.max(state.getTimeUs(), context.env().scheduler().getWallTimeUs()))
+                .setTimeUs(context.getNowUs())
                 .setBalanced(balanced)
                 .addAllActiveJobs(
                         state.getActiveJobs().stream().map(jobs::describeJob).toList())
@@ -88,7 +88,7 @@ record StatusQueries(
             status.setIdleReason(ClusterState.ROLLBACK_REASON);
         } else if (state.restores.isUnfinished()) {
             status.setIdleReason(Restores.UNFINISHED_REASON);
-        } else if (state.getMovesInFlight() == 0 || status.getHoldsCount() > 0) {
+        } else if (status.getMovesInFlight() == 0 || status.getHoldsCount() > 0) {
             explainIdleness(status).ifPresent(status::setIdleReason);
         }
         return status.build();
@@ -172,7 +172,7 @@ record StatusQueries(
             return Optional.of("shard " + context.laggingShards().iterator().nextInt()
                     + " reports, but does not apply its directives");
         }
-        return balancer.isWindowOpen() ? Optional.empty() : Optional.of("outside the daily windows");
+        return balancerQueries.balancer().isWindowOpen() ? Optional.empty() : Optional.of("outside the daily windows");
     }
 
     /** Other founders would be unsafe while the first ones may elect a leader, so only an operator can end this wait. */
@@ -213,7 +213,7 @@ record StatusQueries(
                 .setAvailable(
                         condition.isAvailable() && !context.state().restores.isUnfinished())
                 .setMovesInFlight((int) directives.getCopies(id).stream()
-                        .filter(tracked -> tracked.copy.holdsSlot())
+                        .filter(TrackedCopy::holdsSlot)
                         .count());
         if (!condition.isAvailable() || condition.hasUnusableMember()) {
             summary.setProblem(condition.describeProblem(this::getNodeName).getReason());
@@ -227,8 +227,6 @@ record StatusQueries(
     private MoveSummary describeMove(TrackedCopy tracked) {
         Copy copy = tracked.copy;
         ChunkSpace space = context.state().map.getSpace();
-        long nowUs =
-                Math.max(context.state().getTimeUs(), context.env().scheduler().getWallTimeUs());
         MoveSummary.Builder summary = MoveSummary.newBuilder()
                 .setId(copy.getMoveId())
                 .setStart(space.getFirstPosition(copy.getStartChunk()))
@@ -236,18 +234,19 @@ record StatusQueries(
                 .setChunkCount(copy.getChunkCount())
                 .setFrom(copy.getDonor())
                 .setTo(copy.getRecipient())
-                .setPhase(describePhase(tracked.stage))
+                .setPhase(describePhase(tracked))
                 .setBytesTotal(Math.max(tracked.totalByteCount, tracked.copiedByteCount))
                 .setBytesDone(tracked.copiedByteCount)
-                .setAgeMs((nowUs - copy.getOpenTimeUs()) / 1000);
+                .setAgeMs((context.getNowUs() - copy.getOpenTimeUs()) / 1000);
+        WaitReasons.explainMove(tracked).ifPresent(summary::setWaitingFor);
         return copy.getJob().isEmpty()
                 ? summary.build()
                 : summary.setJob(copy.getJob()).build();
     }
 
-    private static String describePhase(MoveStage stage) {
-        return switch (stage) {
-            case NO_MOVE, COPYING -> "copying";
+    private static String describePhase(TrackedCopy tracked) {
+        return switch (tracked.stage) {
+            case NO_MOVE, COPYING -> tracked.holdsSlot() ? "copying" : "scanned";
             case CAUGHT_UP -> "caught_up";
             case FREEZING, RECEIPTED, DECIDING -> "frozen";
             case COMMITTED, CLOSING -> "committed";

@@ -54,10 +54,11 @@ final class StopGrace {
         }
     }
 
-    /** A reshard's copies survive a stop, so waiting for them would save nothing. */
+    /** A reshard's moves commit only together, so waiting for one of them would gain nothing. */
     private boolean hasNearlyFinishedMove() {
         return moves.getAll().stream()
                 .anyMatch(tracked -> !tracked.copy.isReshard()
+                        && tracked.moveId != 0
                         && tracked.stage.isBefore(MoveStage.COMMITTED)
                         && tracked.totalByteCount - tracked.copiedByteCount <= MAX_REMAINING_BYTES);
     }

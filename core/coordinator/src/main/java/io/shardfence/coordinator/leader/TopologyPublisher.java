@@ -57,6 +57,14 @@ final class TopologyPublisher {
         }
     }
 
+    /** A new server must know the rate limit before it creates its first replica, so the topology carries it. */
+    void onSettingsChanged() {
+        message = message.toBuilder()
+                .setCoordinatorHeartbeat(message.getCoordinatorHeartbeat().toBuilder()
+                        .setServerBytesPerSecond(context.state().getSettings().getServerBytesPerSecond()))
+                .build();
+    }
+
     void onDisconnect(int node) {
         sentMsByNode.remove(node);
     }
@@ -69,7 +77,8 @@ final class TopologyPublisher {
     private Envelope createMessage() {
         return Envelope.newBuilder()
                 .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder()
-                        .setTopology(context.state().getTopology()))
+                        .setTopology(context.state().getTopology())
+                        .setServerBytesPerSecond(context.state().getSettings().getServerBytesPerSecond()))
                 .build();
     }
 }

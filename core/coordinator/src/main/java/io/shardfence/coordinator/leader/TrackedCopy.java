@@ -2,6 +2,7 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.CommitMove;
+import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.protocol.wire.Receipt;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ final class TrackedCopy {
     final Side donor = new Side();
     final Side recipient = new Side();
     long moveId;
+    /** The last move for which MarkCaughtUp was proposed. */
+    long scannedMoveId;
+
     MoveStage stage = MoveStage.NO_MOVE;
     /** Stays set while the decision is proposed, so that the lists of one term never show an earlier phase. */
     boolean freezeDirected;
@@ -20,6 +24,18 @@ final class TrackedCopy {
     long totalByteCount;
 
     long copiedByteCount;
+    /** The donor's estimate of what the recipient lacks, or 0 if it has given none. */
+    long reportedRemainingBytes;
+
+    CopyWaitReason waitReason = CopyWaitReason.COPY_WAIT_REASON_NONE;
+    /** A reshard's copy sends no changes until its driver admits it. */
+    boolean catchUpDeferred;
+    /** A scanned copy of a reshard has many changes to send, and holds a slot for that in this leader's memory. */
+    boolean catchingUp;
+
+    /** The transferred bytes when the job's rate was last shared out. */
+    long sharedByteCount;
+
     long batchCount;
     long lastProgressMs;
 
@@ -31,12 +47,39 @@ final class TrackedCopy {
         Receipt receipt;
 
         boolean applied;
+        /** The side's last reported byte counter, and the sum of its increases in this term. */
+        long byteCounter;
+
+        long transferredByteCount;
     }
 
     TrackedCopy(Copy copy, @Nullable JobDriver job, long totalByteCount) {
         this.copy = copy;
         this.job = job;
         this.totalByteCount = totalByteCount;
+        catchUpDeferred = copy.isReshard();
+    }
+
+    boolean holdsSlot() {
+        return copy.holdsSlot() || catchingUp;
+    }
+
+    /** The recipient does not count overwritten rows, and the donor's count restarts when it elects a leader. */
+    long getTransferredByteCount() {
+        return Math.max(donor.transferredByteCount, recipient.transferredByteCount);
+    }
+
+    long getDoneByteCount() {
+        return Math.max(0, totalByteCount - getRemainingByteCount());
+    }
+
+    long getRemainingByteCount() {
+        if (!stage.isBefore(MoveStage.CAUGHT_UP)) {
+            return 0;
+        }
+        return reportedRemainingBytes > 0 || copy.isScanned()
+                ? reportedRemainingBytes
+                : Math.max(0, totalByteCount - copiedByteCount);
     }
 
     Side getSide(int shard) {
@@ -55,6 +98,8 @@ final class TrackedCopy {
     void resetMove() {
         moveId = copy.getMoveId();
         freezeDirected = false;
+        catchUpDeferred = copy.isReshard();
+        waitReason = CopyWaitReason.COPY_WAIT_REASON_NONE;
         donor.receipt = null;
         recipient.receipt = null;
         setStage(moveId == 0 ? MoveStage.NO_MOVE : MoveStage.COPYING);

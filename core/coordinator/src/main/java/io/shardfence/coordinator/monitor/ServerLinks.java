@@ -68,12 +68,14 @@ public final class ServerLinks implements Network {
     }
 
     /** Acknowledges over the kind of path that {@code heartbeat} took, so that the server learns which links work. */
-    public void acknowledgeHeartbeat(int server, ServerHeartbeat heartbeat, boolean isRelayed, boolean isLeader) {
-        Envelope acknowledgement = Envelope.newBuilder()
-                .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder()
-                        .setAcknowledgement(true)
-                        .setFromLeader(isLeader))
-                .build();
+    public void acknowledgeHeartbeat(
+            int server, ServerHeartbeat heartbeat, boolean isRelayed, boolean isLeader, long serverBytesPerSecond) {
+        CoordinatorHeartbeat.Builder reply = CoordinatorHeartbeat.newBuilder().setAcknowledgement(true);
+        if (isLeader) {
+            reply.setFromLeader(true).setServerBytesPerSecond(serverBytesPerSecond);
+        }
+        Envelope acknowledgement =
+                Envelope.newBuilder().setCoordinatorHeartbeat(reply).build();
         if (!isRelayed) {
             env.network().send(server, Lane.CONTROL, acknowledgement);
             if (heartbeat.getLinkedCoordinatorsList().contains(env.nodeId())) {

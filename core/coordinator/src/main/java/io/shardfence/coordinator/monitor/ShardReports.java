@@ -65,6 +65,10 @@ public final class ShardReports {
         return scheduler.getNowMs() - entry.receivedMs <= MAX_REPORT_AGE_MS ? entry.leaderNode : 0;
     }
 
+    public long getReportAgeMs(int shard) {
+        return scheduler.getNowMs() - getEntry(shard).receivedMs;
+    }
+
     /** Returns the version of a topology whose target replicas the shard has reached, or 0. */
     public long getConvergedVersion(int shard) {
         return getEntry(shard).convergedVersion;

@@ -24,23 +24,24 @@ public final class TopologyRelay {
         this.network = network;
     }
 
-    public void onHeartbeat(int node, ServerHeartbeat heartbeat, Topology applied) {
+    public void onHeartbeat(int node, ServerHeartbeat heartbeat, Topology applied, long serverBytesPerSecond) {
         if (heartbeat.getTopologyVersion() >= applied.getVersion()) {
             outdatedHeartbeatCounts.remove(node);
         } else if (outdatedHeartbeatCounts.addTo(node, 1) + 1 >= HEARTBEATS_PER_RELAY) {
             outdatedHeartbeatCounts.remove(node);
-            sendTopology(node, applied);
+            sendTopology(node, applied, serverBytesPerSecond);
         }
     }
 
-    private void sendTopology(int node, Topology applied) {
+    private void sendTopology(int node, Topology applied, long serverBytesPerSecond) {
         if (!Topologies.listCoordinators(applied).contains(node)) {
             network.send(
                     node,
                     Lane.CONTROL,
                     Envelope.newBuilder()
-                            .setCoordinatorHeartbeat(
-                                    CoordinatorHeartbeat.newBuilder().setTopology(applied))
+                            .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder()
+                                    .setTopology(applied)
+                                    .setServerBytesPerSecond(serverBytesPerSecond))
                             .build());
         }
     }

@@ -49,7 +49,10 @@ final class CommandValidator {
             }
             case START -> checkStart(command.getStart());
             case RESHARD -> checkReshard(command.getReshard());
-            case DRAIN -> checkShard("shard", command.getDrain().getShard());
+            case DRAIN -> {
+                checkShard("shard", command.getDrain().getShard());
+                checkRate(command.getDrain().getBytesPerSecond());
+            }
             case ABORT -> checkName("job", command.getAbort().getJob());
             case UPDATE_JOB -> checkJobUpdate(command.getUpdateJob());
             case UPDATE_SETTINGS -> {
@@ -110,6 +113,11 @@ final class CommandValidator {
                 PositionRange.parse(reshard.getRange()).isPresent(), "range", reshard.getRange(), PositionRange.SYNTAX);
         problems.checkRange("the number of shards in to", reshard.getToCount(), 1, Limits.MAX_SHARD_COUNT);
         reshard.getToList().stream().limit(Limits.MAX_SHARD_COUNT).forEach(shard -> checkShard("a shard in to", shard));
+        checkRate(reshard.getBytesPerSecond());
+    }
+
+    private void checkRate(long bytesPerSecond) {
+        problems.checkRange("bytes_per_second", bytesPerSecond, 0, Long.MAX_VALUE);
     }
 
     private void checkJobUpdate(UpdateJobCommand update) {
@@ -117,7 +125,7 @@ final class CommandValidator {
         problems.checkCondition(
                 update.hasPaused() || update.hasBytesPerSecond() || update.hasMaxConcurrentMoves(),
                 "one of paused, bytes_per_second and max_concurrent_moves is required");
-        problems.checkRange("bytes_per_second", update.getBytesPerSecond(), 0, Long.MAX_VALUE);
+        checkRate(update.getBytesPerSecond());
         problems.checkRange("max_concurrent_moves", update.getMaxConcurrentMoves(), 0, Limits.MAX_CONCURRENT_MOVES);
     }
 

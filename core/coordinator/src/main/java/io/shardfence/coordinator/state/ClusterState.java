@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.CoordinatorEntry;
+import io.shardfence.protocol.wire.CopyRate;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.Hold;
@@ -51,6 +52,7 @@ public final class ClusterState implements CoordinatorView {
     private final StateContext context;
     private final String clusterId;
     private Settings settings;
+    private CopyRate copyRate;
     private boolean initialized;
     private long actionCount;
     private boolean rolledBack;
@@ -64,6 +66,7 @@ public final class ClusterState implements CoordinatorView {
         rolledBack = checkpoint.getRolledBack();
         clusterId = checkpoint.getClusterId();
         settings = checkpoint.getSettings();
+        copyRate = checkpoint.getCopyRate();
         membership = new Membership(checkpoint);
         map = new ChunkMap(context.store, checkpoint.getTopology(), checkpoint.getMapVersion());
         copies = new CopyTable(context, checkpoint);
@@ -119,6 +122,7 @@ public final class ClusterState implements CoordinatorView {
                 .setMapVersion(map.getVersion())
                 .setActionCount(actionCount)
                 .setRolledBack(rolledBack)
+                .setCopyRate(copyRate)
                 .setRestore(restores.getRecord())
                 .setCommandCount(commands.getCount())
                 .setSettings(settings)
@@ -189,6 +193,8 @@ public final class ClusterState implements CoordinatorView {
             case OPEN_MOVE -> ActionResult.of(moves.openMove(action.getOpenMove()));
             case COMMIT_MOVE -> ActionResult.of(moves.commitMove(action.getCommitMove()));
             case ABORT_MOVE -> ActionResult.of(moves.abortMove(action.getAbortMove()));
+            case DROP_COPY -> ActionResult.of(moves.dropCopy(action.getDropCopy()));
+            case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));
             case STOP -> commands.executeCommand(action.getStop(), action);
@@ -221,6 +227,11 @@ public final class ClusterState implements CoordinatorView {
         context.termStartTimeUs = context.timeUs;
         timeline.addEvent(
                 "leader", Membership.getNodeName(getTopology(), begin.getLeaderNode()) + ", term " + context.term);
+        return true;
+    }
+
+    private boolean recordCopyRate(CopyRate measured) {
+        copyRate = measured;
         return true;
     }
 
@@ -269,6 +280,11 @@ public final class ClusterState implements CoordinatorView {
     @Override
     public Topology getTopology() {
         return membership.getTopology();
+    }
+
+    /** Returns the latest measurement, whose rate is 0 if there is none. */
+    public CopyRate getCopyRate() {
+        return copyRate;
     }
 
     public Settings getSettings() {

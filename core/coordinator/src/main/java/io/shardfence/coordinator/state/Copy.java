@@ -12,8 +12,10 @@ public final class Copy {
     private final int chunkCount;
     private final String job;
     private final boolean reshard;
+    boolean keepsCopy;
+    long keptTimeUs;
     boolean started;
-    boolean caughtUp;
+    boolean scanned;
     long byteCount;
     long moveId;
     long openTerm;
@@ -47,8 +49,10 @@ public final class Copy {
                 bounds,
                 record.getJob(),
                 record.getReshard());
+        copy.keepsCopy = record.getKeepsCopy();
+        copy.keptTimeUs = record.getKeptTimeUs();
         copy.started = record.getStarted();
-        copy.caughtUp = record.getCaughtUp();
+        copy.scanned = record.getCaughtUp();
         copy.byteCount = record.getByteCount();
         copy.moveId = record.getMoveId();
         copy.openTerm = record.getOpenTerm();
@@ -67,8 +71,10 @@ public final class Copy {
                 .setRecipient(recipient)
                 .setJob(job)
                 .setReshard(reshard)
+                .setKeepsCopy(keepsCopy)
+                .setKeptTimeUs(keptTimeUs)
                 .setStarted(started)
-                .setCaughtUp(caughtUp)
+                .setCaughtUp(scanned)
                 .setByteCount(byteCount)
                 .setMoveId(moveId)
                 .setOpenTerm(openTerm)
@@ -105,7 +111,7 @@ public final class Copy {
         return job;
     }
 
-    /** Returns whether the copy belongs to a reshard, and so outlives its aborted moves. */
+    /** Returns whether the copy belongs to a reshard, and so outlives every aborted move. */
     public boolean isReshard() {
         return reshard;
     }
@@ -139,8 +145,18 @@ public final class Copy {
         return started;
     }
 
-    public boolean isCaughtUp() {
-        return caughtUp;
+    /** Returns whether the copy is the balancer's or a drain's, and has outlived its move. */
+    public boolean isKept() {
+        return !reshard && started && moveId == 0;
+    }
+
+    public long getKeptTimeUs() {
+        return keptTimeUs;
+    }
+
+    /** Returns whether the recipient of a reshard's copy has had every scanned row. It may lack later changes. */
+    public boolean isScanned() {
+        return scanned;
     }
 
     /** Returns the last size that was logged, or 0. */
@@ -162,7 +178,7 @@ public final class Copy {
     }
 
     public boolean holdsSlot() {
-        return isOpen() && !caughtUp;
+        return isOpen() && !scanned;
     }
 
     public long getOpenTimeUs() {

@@ -4,6 +4,8 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +23,7 @@ public final class CopyTable {
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Copy> openMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Copy> committedMoves = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectSortedMap<Copy> keptCopies = new Long2ObjectRBTreeMap<>();
     private final IntLinkedOpenHashSet singleChunks = new IntLinkedOpenHashSet();
     private final Int2ObjectLinkedOpenHashMap<Set<Copy>> committedByRecipient = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<String, Set<Copy>> copiesByJob = new LinkedHashMap<>();
@@ -47,6 +50,11 @@ public final class CopyTable {
         return Collections.unmodifiableCollection(copiesByJob.getOrDefault(job, Collections.emptySet()));
     }
 
+    /** Returns the kept copies, oldest first. */
+    public Collection<Copy> getKeptCopies() {
+        return Collections.unmodifiableCollection(keptCopies.values());
+    }
+
     /** Returns the number of undecided moves that hold a slot. */
     public int getSlotCount() {
         return slotCount;
@@ -60,7 +68,7 @@ public final class CopyTable {
         return committedMoves.get(moveId);
     }
 
-    /** Returns whether an unclosed move may hold {@code chunk}, which {@code owner} owns. */
+    /** Returns whether an unclosed move or a kept copy may hold {@code chunk}, which {@code owner} owns. */
     public boolean isChunkHeld(int chunk, int owner) {
         return singleChunks.contains(chunk) || isArriving(owner, chunk, chunk + 1);
     }
@@ -151,6 +159,8 @@ public final class CopyTable {
             committedByRecipient
                     .computeIfAbsent(copy.getRecipient(), shard -> new LinkedHashSet<>())
                     .add(copy);
+        } else if (copy.isKept()) {
+            keptCopies.put(copy.getId(), copy);
         }
         countSlot(copy, 1);
     }
@@ -161,6 +171,8 @@ public final class CopyTable {
         } else if (copy.isCommitted()) {
             committedMoves.remove(copy.moveId);
             committedByRecipient.get(copy.getRecipient()).remove(copy);
+        } else {
+            keptCopies.remove(copy.getId());
         }
         countSlot(copy, -1);
     }

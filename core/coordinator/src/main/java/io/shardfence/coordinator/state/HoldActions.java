@@ -113,7 +113,7 @@ public final class HoldActions {
                         .setSinceUs(context.timeUs)
                         .setCaller(command.getCaller())
                         .build());
-        int abortedCount = state.moves.abortMoves(context::isCoveredByStop);
+        int abortedCount = state.moves.abortMovesKeepingCopies(context::isCoveredByStop);
         Outcome outcome = beginDrain(
                 command.getId(), context::isCoveredByStop, Outcomes.createOk().setMovesAborted(abortedCount));
         context.hitProbeIf(abortedCount > 0, CoordinatorProbe.STOP_ABORTS_MOVE);

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ final class JobActions {
         Job.Builder job = Job.newBuilder()
                 .setId(command.getId())
                 .setState(JobState.JOB_STATE_RUNNING)
+                .setBytesPerSecond(JobPlanner.getBytesPerSecond(command))
                 .setBeginTimeUs(context.timeUs);
         int abortedCount = command.hasDrain()
                 ? beginDrain(job, command.getDrain().getShard())
@@ -102,7 +104,7 @@ final class JobActions {
         if (job.hasShard()) {
             outcome.setMovesCommitted(job.getProgress().getChunksDone());
         }
-        return state.holds.beginDrain(command.getId(), copy -> copy.getJob().equals(id), outcome);
+        return state.holds.beginDrain(command.getId(), belongsTo(id), outcome);
     }
 
     Outcome updateJob(UpdateJobCommand update) {
@@ -129,7 +131,7 @@ final class JobActions {
         }
         active.job = job.build();
         return Outcomes.createOk()
-                .setMovesAborted(active.isPaused() ? abortMovesOf(id) : 0)
+                .setMovesAborted(active.isPaused() ? state.moves.abortMovesKeepingCopies(belongsTo(id)) : 0)
                 .build();
     }
 
@@ -200,7 +202,7 @@ final class JobActions {
     }
 
     private int endAsAborted(ActiveJob job) {
-        int abortedCount = abortMovesOf(job.getId());
+        int abortedCount = state.moves.abortMoves(belongsTo(job.getId()));
         context.hitProbeIf(abortedCount > 0, CoordinatorProbe.ABORT_ENDS_OPEN_MOVES);
         if (job.isDrain()) {
             state.membership.setStatus(job.getShard(), ShardStatus.SHARD_STATUS_ACTIVE);
@@ -222,8 +224,8 @@ final class JobActions {
                 state.map.getVersion());
     }
 
-    private int abortMovesOf(String job) {
-        return state.moves.abortMoves(copy -> copy.getJob().equals(job));
+    private static Predicate<Copy> belongsTo(String job) {
+        return copy -> copy.getJob().equals(job);
     }
 
     private static void addProgress(ActiveJob job, Collection<Copy> committed) {

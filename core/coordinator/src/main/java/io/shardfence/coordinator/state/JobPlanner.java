@@ -27,6 +27,13 @@ public final class JobPlanner {
         this.state = state;
     }
 
+    /** Returns the initial throttle of the reshard or drain {@code command}, or 0 for none. */
+    public static long getBytesPerSecond(Command command) {
+        return command.hasDrain()
+                ? command.getDrain().getBytesPerSecond()
+                : command.getReshard().getBytesPerSecond();
+    }
+
     /** Plans a reshard or drain whose syntax is valid. */
     public JobPlan planJob(Command command) {
         List<Integer> shards = command.hasDrain()

@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.AbortMove;
 import io.shardfence.protocol.wire.CloseMove;
 import io.shardfence.protocol.wire.CommitMove;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.DropCopy;
 import io.shardfence.protocol.wire.MarkCaughtUp;
 import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.Receipt;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The model's OpenMove, CommitMove, AbortMove and CloseMove. An action whose guard fails changes nothing. */
+/** The model's OpenMove, CommitMove, AbortMove, DropCopy and CloseMove. An action whose guard fails changes nothing. */
 final class MoveActions {
     private final ClusterState state;
     private final StateContext context;
@@ -47,11 +48,12 @@ final class MoveActions {
         if (!state.canOpenMoves(open.getJob())) {
             return false;
         }
-        Copy copy = open.getCopyId() == 0 ? createSingleCopy(open) : findReshardCopy(open);
+        Copy copy = open.getCopyId() == 0 ? createSingleCopy(open) : findExistingCopy(open);
         if (copy == null) {
             return false;
         }
-        context.hitProbeIf(copy.started, CoordinatorProbe.JOB_COPY_RESUMED);
+        context.hitProbeIf(copy.started && copy.isReshard(), CoordinatorProbe.JOB_COPY_RESUMED);
+        context.hitProbeIf(copy.isKept(), CoordinatorProbe.KEPT_COPY_RESUMED);
         copies.update(copy, () -> {
             copy.started = true;
             copy.moveId = ++lastMoveId;
@@ -81,8 +83,7 @@ final class MoveActions {
         return !(state.holds.isHeld() && context.isCoveredByStop(copy))
                 && context.rules.isCurrentReceipt(donor.getTerm(), context.term)
                 && context.rules.isCurrentReceipt(recipient.getTerm(), context.term)
-                && donor.getFreezePosition() == recipient.getFreezePosition()
-                && donor.getChecksum() == recipient.getChecksum();
+                && donor.getFreezePosition() == recipient.getFreezePosition();
     }
 
     /** Commits {@code moves}, whose receipts are the corresponding {@code commits}, as one map version. */
@@ -111,15 +112,33 @@ final class MoveActions {
             return false;
         }
         endOpenMove(copy);
-        if (copy.isReshard() && abort.getDropsCopy()) {
+        if (copy.isKept()) {
+            dropKeptCopy(copy);
+        } else if (copy.isReshard() && abort.getDropsCopy()) {
             copies.remove(copy);
             copies.add(copy.createReplacement(copies.allocateCopyId()));
         }
         return true;
     }
 
-    /** Aborts the undecided moves that match {@code filter}, and returns their number. */
+    boolean dropCopy(DropCopy drop) {
+        Copy copy = copies.findCopy(drop.getCopyId());
+        if (copy == null || !copy.isKept()) {
+            return false;
+        }
+        dropKeptCopy(copy);
+        return true;
+    }
+
+    /** As {@link #abortMovesKeepingCopies}, but then drops the kept copies that match {@code filter}. */
     int abortMoves(Predicate<Copy> filter) {
+        int abortedCount = abortMovesKeepingCopies(filter);
+        copies.getKeptCopies().stream().filter(filter).toList().forEach(this::dropKeptCopy);
+        return abortedCount;
+    }
+
+    /** Aborts the undecided moves that match {@code filter}, and returns their number. */
+    int abortMovesKeepingCopies(Predicate<Copy> filter) {
         List<Copy> moves = copies.selectOpenMoves(filter);
         moves.forEach(this::endOpenMove);
         return moves.size();
@@ -141,7 +160,7 @@ final class MoveActions {
             return false;
         }
         copies.update(copy, () -> {
-            copy.caughtUp = true;
+            copy.scanned = true;
             copy.byteCount = mark.getByteCount();
         });
         return true;
@@ -167,9 +186,19 @@ final class MoveActions {
         context.traceEffect(effects -> effects.addAbortedMoveIds(copy.moveId));
         if (copy.isReshard()) {
             copies.update(copy, () -> copy.moveId = 0);
+        } else if (copy.keepsCopy) {
+            copies.update(copy, () -> {
+                copy.moveId = 0;
+                copy.keptTimeUs = context.timeUs;
+            });
         } else {
             copies.remove(copy);
         }
+    }
+
+    private void dropKeptCopy(Copy copy) {
+        context.traceEffect(effects -> effects.addDroppedCopyIds(copy.getId()));
+        copies.remove(copy);
     }
 
     private @Nullable Copy createSingleCopy(OpenMove open) {
@@ -195,16 +224,17 @@ final class MoveActions {
                 open.getJob(),
                 false);
         copy.byteCount = open.getByteCount();
+        copy.keepsCopy = open.getKeepsCopy();
         copies.add(copy);
         return copy;
     }
 
-    private @Nullable Copy findReshardCopy(OpenMove open) {
+    private @Nullable Copy findExistingCopy(OpenMove open) {
         Copy copy = copies.findCopy(open.getCopyId());
         boolean allowed = copy != null
                 && copy.moveId == 0
                 && copy.getJob().equals(open.getJob())
-                && (copy.caughtUp || hasFreeSlot())
+                && (copy.scanned || hasFreeSlot())
                 && (copy.started || !copies.isArriving(copy.getDonor(), copy.getStartChunk(), copy.getEndChunk()));
         return allowed ? copy : null;
     }

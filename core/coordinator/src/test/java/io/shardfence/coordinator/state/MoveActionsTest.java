@@ -64,14 +64,11 @@ class MoveActionsTest {
     }
 
     @Test
-    void commitNeedsEqualFreezePositionsAndChecksums() {
+    void commitNeedsEqualFreezePositions() {
         long move = script.openMove(1, 2, "");
         Receipt receipt = script.createCommit(move).getDonorReceipt();
         assertThat(script.commitMove(script.createCommit(move)
                         .setRecipientReceipt(receipt.toBuilder().setFreezePosition(4))))
-                .isFalse();
-        assertThat(script.commitMove(script.createCommit(move)
-                        .setRecipientReceipt(receipt.toBuilder().setChecksum(4))))
                 .isFalse();
     }
 

@@ -3,6 +3,7 @@ package io.shardfence.server.metrics;
 import io.shardfence.httpapi.ProtoTrees;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.NodeSummary;
@@ -42,7 +43,9 @@ public final class ClusterMetrics {
                     "acknowledged",
                     String.valueOf(hold.getAcknowledged()));
         }
+        addForecast(metrics, "balancer", status.getBalancerForecast(), status.hasBalancerWaitingFor());
         for (Job job : status.getActiveJobsList()) {
+            addForecast(metrics, "job", job.getForecast(), job.hasWaitingFor(), "job_id", job.getId());
             metrics.addGauge(
                     "job_remaining_chunks",
                     "Chunks that an active job has yet to copy or move.",
@@ -72,6 +75,27 @@ public final class ClusterMetrics {
                     "node",
                     node.getName());
         }
+    }
+
+    private static void addForecast(
+            MetricSet metrics, String owner, Forecast forecast, boolean isWaiting, String... labels) {
+        metrics.addGauge(
+                owner + "_remaining_bytes",
+                "Bytes that the " + owner + " has yet to copy.",
+                (double) forecast.getBytesRemaining(),
+                labels);
+        metrics.addGauge(
+                owner + "_bytes_per_second",
+                "The " + owner + "'s recent copy rate.",
+                (double) forecast.getBytesPerSecond(),
+                labels);
+        metrics.addGauge(
+                owner + "_finish_timestamp_seconds",
+                "When the " + owner + " is expected to finish, or 0 if that is unknown.",
+                (double) forecast.getFinishTimeUs() / 1e6,
+                labels);
+        metrics.addGauge(
+                owner + "_waiting", "1 while the " + owner + " names a reason to wait.", isWaiting ? 1 : 0, labels);
     }
 
     private static void addSpareReplicas(MetricSet metrics, int group, int spareCount) {

@@ -59,7 +59,7 @@ final class CoordinatorTranslator {
                 trace.addEvent(
                         Kind.ABORT_MOVE,
                         getMove(action.getAbortMove().getMoveId()),
-                        toBit(action.getAbortMove().getDropsCopy()));
+                        toBit(action.getAbortMove().getDropsCopy() || effects.getDroppedCopyIdsCount() > 0));
             case CLOSE_MOVE ->
                 trace.addEvent(Kind.CLOSE_MOVE, getMove(action.getCloseMove().getMoveId()));
             case COMMIT_JOB -> {
@@ -76,9 +76,9 @@ final class CoordinatorTranslator {
                         commands.getIndex(action.getAbort().getId()),
                         jobs.getIndex(action.getAbort().getAbort().getJob()));
             // Pausing a job aborts its moves, which the model allows at any time.
-            case CONFIGURE -> addAbortMoves(effects);
+            case CONFIGURE, DROP_COPY -> addAbortMoves(effects);
             // The model has no state for these.
-            case BEGIN_TERM, MARK_CAUGHT_UP, RECORD_STALL, UPDATE_TOPOLOGY -> {}
+            case BEGIN_TERM, MARK_CAUGHT_UP, RECORD_STALL, RECORD_COPY_RATE, UPDATE_TOPOLOGY -> {}
             case MARK_ROLLBACK -> throw new IllegalArgumentException("the model's log never loses a committed entry");
             case KIND_NOT_SET -> throw new IllegalArgumentException("action has no kind: " + action);
         }
@@ -147,6 +147,7 @@ final class CoordinatorTranslator {
 
     private void addAbortMoves(ActionEffects effects) {
         effects.getAbortedMoveIdsList().forEach(id -> trace.addEvent(Kind.ABORT_MOVE, getMove(id), toBit(false)));
+        effects.getDroppedCopyIdsList().forEach(id -> trace.addEvent(Kind.DROP_COPY, trace.copies.getIndex(id)));
     }
 
     private void addExpectations(ActionEffects effects) {

@@ -1,0 +1,61 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.wire.StatusReply;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.List;
+import java.util.Optional;
+
+/** Describes the balancer's remaining work, its rate and what it waits for. */
+record BalancerQueries(
+        LeaderContext context,
+        Balancer balancer,
+        MoveTracker moves,
+        MoveOpener opener,
+        ShardLoads loads,
+        ProgressMeter meter) {
+    /** Adds the moves in flight and the forecast to {@code status}, and returns whether the balancer has a move to open. */
+    boolean describeBalancer(StatusReply.Builder status) {
+        status.setMovesInFlight(opener.getMovesInFlight());
+        List<TrackedCopy> copies = moves.getAll().stream()
+                .filter(tracked -> tracked.job == null && !tracked.copy.isCommitted())
+                .toList();
+        boolean hasUsefulMove = balancer.hasUsefulMove();
+        if (copies.isEmpty() && !hasUsefulMove) {
+            return false;
+        }
+        long remainingBytes =
+                copies.stream().mapToLong(TrackedCopy::getRemainingByteCount).sum();
+        long remainingMoveCount = copies.size();
+        if (hasUsefulMove) {
+            for (Int2LongMap.Entry surplus : balancer.estimateSurplusLoads().int2LongEntrySet()) {
+                int shard = surplus.getIntKey();
+                double fraction = (double) surplus.getLongValue() / (double) loads.getLoad(shard);
+                remainingBytes += (long)
+                        (fraction * (double) context.reports().getReport(shard).getByteCount());
+                remainingMoveCount += Math.round(fraction * context.state().getChunkCount(shard));
+            }
+        }
+        status.setBalancerForecast(meter.createForecast(remainingBytes, remainingMoveCount));
+        explainWait(copies).ifPresent(status::setBalancerWaitingFor);
+        return hasUsefulMove;
+    }
+
+    private Optional<String> explainWait(List<TrackedCopy> copies) {
+        if (context.state().holds.isHeld()) {
+            return Optional.of(WaitReasons.HOLDS);
+        }
+        if (context.state().restores.isUnfinished()) {
+            return Optional.of("the end of the restore");
+        }
+        if (opener.getSlotCount("") > 0) {
+            return WaitReasons.explainMoves(copies);
+        }
+        if (!balancer.isWindowOpen()) {
+            return Optional.of("the next daily window");
+        }
+        if (opener.getFreeSlotCount() <= 0) {
+            return Optional.of(WaitReasons.FREE_SLOT);
+        }
+        return WaitReasons.explainShards(context, context.state().membership.getActiveShards());
+    }
+}

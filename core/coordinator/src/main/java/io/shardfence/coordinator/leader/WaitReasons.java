@@ -1,0 +1,68 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.wire.CopyWaitReason;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** Says what a move, or a set of moves, waits for. Each text completes "waiting for". */
+final class WaitReasons {
+    static final String HOLDS = "the release of every hold";
+    static final String THROTTLE = "the job's throttle";
+    static final String FREE_SLOT = "a free slot; see max_concurrent_moves";
+
+    private WaitReasons() {}
+
+    static Optional<String> explainMove(TrackedCopy tracked) {
+        if (tracked.stage != MoveStage.COPYING) {
+            return Optional.empty();
+        }
+        if (tracked.catchUpDeferred && tracked.copy.isScanned()) {
+            return Optional.of("the job's other copies");
+        }
+        int donor = tracked.copy.getDonor();
+        int recipient = tracked.copy.getRecipient();
+        return Optional.ofNullable(
+                switch (tracked.waitReason) {
+                    case COPY_WAIT_REASON_QUEUED -> "older copies from the server that leads shard " + donor;
+                    case COPY_WAIT_REASON_THROTTLED -> THROTTLE;
+                    case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE ->
+                        "shard " + recipient + ", which shard " + donor + " cannot reach";
+                    case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> "disk space on shard " + recipient;
+                    case COPY_WAIT_REASON_HOT_ROWS ->
+                        "rows of shard " + donor
+                                + " that change faster than they are copied; their writes are being slowed";
+                    default -> null;
+                });
+    }
+
+    /** Names the most serious wait. Queueing is no wait of the set, because older copies are being sent meanwhile. */
+    static Optional<String> explainMoves(Collection<TrackedCopy> copies) {
+        return copies.stream()
+                .filter(tracked -> tracked.stage == MoveStage.COPYING && getSeverity(tracked.waitReason) > 0)
+                .max(Comparator.comparingInt(tracked -> getSeverity(tracked.waitReason)))
+                .flatMap(WaitReasons::explainMove);
+    }
+
+    static Optional<String> explainShards(LeaderContext context, Collection<Integer> shards) {
+        for (int shard : shards) {
+            if (context.reports().getLeaderNode(shard) == 0) {
+                return Optional.of("shard " + shard + ", which does not report");
+            }
+            if (context.laggingShards().contains(shard)) {
+                return Optional.of("shard " + shard + ", which does not apply its directives");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static int getSeverity(CopyWaitReason reason) {
+        return switch (reason) {
+            case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> 4;
+            case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE -> 3;
+            case COPY_WAIT_REASON_HOT_ROWS -> 2;
+            case COPY_WAIT_REASON_THROTTLED -> 1;
+            default -> 0;
+        };
+    }
+}

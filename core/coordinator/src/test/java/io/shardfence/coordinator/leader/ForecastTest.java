@@ -1,0 +1,119 @@
+package io.shardfence.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.protocol.wire.Forecast;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.PlanReply;
+import io.shardfence.protocol.wire.StatusReply;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 has 40 chunks of 32 MiB, and each donor sends its oldest copy at 8 MiB/s. */
+class ForecastTest {
+    private static final long CHUNK_BYTES = 32 << 20;
+    private static final long RATE = 8 << 20;
+    private static final long STEP_MS = 100;
+
+    private final CoordinatorCluster cluster =
+            new CoordinatorCluster(Specs.createSpec(3, 40, 0).setMaxConcurrentMoves(8));
+    private final Map<Long, Long> sentBytesByCopy = new TreeMap<>();
+
+    ForecastTest() {
+        IntStream.range(0, 40).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, CHUNK_BYTES));
+        cluster.shards.catchesUp = false;
+        cluster.shards.awaitsCredit = true;
+        cluster.shards.donorLineEditor = (copy, line) -> {
+            long sentBytes = Math.min(line.getByteCount(), sentBytesByCopy.getOrDefault(copy.getCopyId(), 0L));
+            line.setSentByteCount(sentBytes).setRemainingByteCount(line.getByteCount() - sentBytes);
+            if (line.getState() == CopyState.COPY_STATE_COPYING && sentBytes == line.getByteCount()) {
+                line.setState(CopyState.COPY_STATE_CAUGHT_UP);
+            }
+        };
+        cluster.scheduler.repeat(STEP_MS, () -> IntStream.range(0, 2).forEach(this::sendOldestCopy));
+        cluster.scheduler.runFor(1_000);
+    }
+
+    @Test
+    void balancerForecastsItsRateRemainingBytesAndFinishTime() {
+        assertThat(cluster.getStatus().getBalancerWaitingFor()).isEqualTo("the release of every hold");
+        cluster.releaseInitialHold();
+        cluster.scheduler.runFor(30_000);
+
+        StatusReply status = cluster.getStatus();
+        Forecast forecast = status.getBalancerForecast();
+        assertThat(forecast.getBytesPerSecond()).isCloseTo(RATE, withinPercentage(10));
+        assertThat(forecast.getBytesRemaining()).isCloseTo(20 * CHUNK_BYTES - 30 * RATE, withinPercentage(10));
+        assertThat(forecast.getFinishTimeUs() - status.getTimeUs()).isCloseTo(50_000_000L, withinPercentage(15));
+    }
+
+    @Test
+    void drainCountsThePartOfAChunkThatIsCopied() {
+        cluster.runSuccessfully(Commands.createDrain("job", 0));
+        cluster.releaseInitialHold();
+        cluster.scheduler.runFor(3_000);
+
+        Job job = cluster.getJob("job");
+        assertThat(job.getProgress().getChunksDone()).isZero();
+        assertThat(job.getProgress().getBytesDone()).isBetween(2 * RATE, 3 * RATE + CHUNK_BYTES / 32);
+        assertThat(job.getForecast().getBytesRemaining())
+                .isEqualTo(40 * CHUNK_BYTES - job.getProgress().getBytesDone());
+    }
+
+    @Test
+    void dryRunUsesTheRateThatAnEarlierLeaderMeasured() {
+        Command drain = Commands.createDrain("job", 1);
+        assertThat(getPlan(drain).getEstimateBasis()).startsWith("an assumed 50.0 MiB/s");
+        cluster.releaseInitialHold();
+        cluster.scheduler.runFor(90_000);
+        cluster.stepDown();
+
+        PlanReply plan = getPlan(drain);
+        cluster.runSuccessfully(drain);
+        cluster.scheduler.runFor(90_000);
+
+        Job job = cluster.getJob("job");
+        assertThat(plan.getEstimateBasis()).contains("measured");
+        assertThat(plan.getEstimatedDurationMs())
+                .isCloseTo((job.getEndTimeUs() - job.getBeginTimeUs()) / 1000, withinPercentage(10));
+    }
+
+    @Test
+    void jobBeginsWithItsThrottleAndItsDryRunSaysSo() {
+        Command.Builder drain = Commands.createDrain("job", 0).toBuilder();
+        drain.getDrainBuilder().setBytesPerSecond(1 << 20);
+
+        assertThat(getPlan(drain.build()))
+                .extracting(PlanReply::getEstimatedDurationMs, PlanReply::getEstimateBasis)
+                .containsExactly(1_280_000L, "the job's throttle of 1.0 MiB/s");
+        cluster.runSuccessfully(drain.build());
+        cluster.releaseInitialHold();
+        cluster.waitUntil(() -> !cluster.shards.getOutgoingCopies(0).isEmpty());
+        assertThat(cluster.shards.getOutgoingCopies(0).stream()
+                        .mapToLong(CopyDirective::getBytesPerSecond)
+                        .sum())
+                .isEqualTo(1 << 20);
+    }
+
+    private PlanReply getPlan(Command command) {
+        return cluster.runRequest(AdminRequest.newBuilder().setPlan(command)).getPlan();
+    }
+
+    private void sendOldestCopy(int donor) {
+        cluster.shards.getOutgoingCopies(donor).stream()
+                .filter(copy ->
+                        copy.getMoveId() != 0 && sentBytesByCopy.getOrDefault(copy.getCopyId(), 0L) < CHUNK_BYTES)
+                .findFirst()
+                .ifPresent(copy -> sentBytesByCopy.merge(copy.getCopyId(), RATE * STEP_MS / 1000 + 1, Long::sum));
+    }
+}
