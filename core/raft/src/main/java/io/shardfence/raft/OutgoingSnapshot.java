@@ -24,6 +24,9 @@ final class OutgoingSnapshot {
     /** A live receiver that is silent for this long has forgotten the transfer. */
     private static final long SILENCE_TIMEOUT_MS = 30_000;
 
+    /** An export that runs for this long has met a hung disk or damaged rows. */
+    private static final long EXPORT_TIMEOUT_MS = 30_000;
+
     static final long MAX_DISCONNECTION_MS = 300_000;
 
     final int node;
@@ -42,6 +45,7 @@ final class OutgoingSnapshot {
     private final Stopwatch lackOfSpace = new Stopwatch();
     private @Nullable RaftSnapshotPull lastPull;
     private Scheduler.@Nullable Cancellable grant;
+    private long exportDeadlineMs = Long.MAX_VALUE;
     private long lastHeardMs;
     private long lastProgressMs;
     private boolean durable;
@@ -83,6 +87,7 @@ final class OutgoingSnapshot {
         }
         boolean stalled = !exporting && nowMs - lastProgressMs >= STALL_TIMEOUT_MS;
         return silence.measureMs(nowMs) >= SILENCE_TIMEOUT_MS
+                || nowMs >= exportDeadlineMs
                 || nowMs - lastHeardMs >= MAX_DISCONNECTION_MS
                 || (stalled && host.appendedBytes - appendedBytesAtStart > writeBudgetBytes)
                 || (stalled && !group.getMembers().contains(node))
@@ -121,10 +126,10 @@ final class OutgoingSnapshot {
         exporting = true;
         List<KeyRange> ranges = List.of(new KeyRange(startKey.toByteArray(), endKey.toByteArray()));
         // The size is known, and charged, only afterwards.
-        grant = host.pacer.acquire(
-                Direction.LOCAL,
-                0,
-                () -> snapshot.exportTable(ranges, 0, new byte[0], tableBytes, export -> onExport(startKey, export)));
+        grant = host.pacer.acquire(Direction.LOCAL, 0, () -> {
+            exportDeadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
+            snapshot.exportTable(ranges, 0, new byte[0], tableBytes, export -> onExport(startKey, export));
+        });
     }
 
     void sendReply() {
@@ -172,6 +177,7 @@ final class OutgoingSnapshot {
 
     private void onExport(ByteString startKey, TableExport export) {
         exporting = false;
+        exportDeadlineMs = Long.MAX_VALUE;
         exportFailed = export.failed();
         if (exportFailed) {
             return;

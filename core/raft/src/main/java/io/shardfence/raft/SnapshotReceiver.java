@@ -202,7 +202,7 @@ final class SnapshotReceiver {
         nodes.addAll(group.state.contacts);
         List<Integer> sources = nodes.stream()
                 .distinct()
-                .filter(node -> node != 0 && node != host.nodeId && host.peers.isAlive(node))
+                .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
                 .toList();
         if (!sources.isEmpty()) {
             phase = Phase.REQUESTING;
@@ -217,11 +217,15 @@ final class SnapshotReceiver {
         }
     }
 
+    private boolean isUsableSource(int node) {
+        return host.peers.isAlive(node) && !host.peers.isDiskHung(node);
+    }
+
     private void superviseRequest() {
         long nowMs = host.getNowMs();
         long roundTripMs = host.peers.getRoundTripMs(record.getSource());
         if (!needsSnapshot()
-                || !host.peers.isAlive(record.getSource())
+                || !isUsableSource(record.getSource())
                 || nowMs - lastHeardMs >= REPLY_TIMEOUT_MS + 4 * roundTripMs
                 || nowMs - requestStartMs >= OFFER_TIMEOUT_MS) {
             abandonTransfer();

@@ -185,6 +185,16 @@ class SnapshotTest {
     }
 
     @Test
+    void anotherMemberTakesOverFromASourceWithAHungDisk() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+
+        cluster.getNode(1).disk.stall(2 * TestCluster.TIMEOUT_MS);
+
+        cluster.waitUntil(() -> cluster.getReplica(3).applier.hasState());
+    }
+
+    @Test
     void writesAreSlowedUntilATransferThatTheyOutrunEnds() {
         TestCluster cluster = createWithLaggingNode();
         startSlowTransfer(cluster);
