@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.RemoveRuleCommand;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.RulesQuery;
 import io.shardfence.protocol.wire.RulesReply;
+import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.recording.Observations;
 import java.time.Duration;
 import java.util.List;
@@ -81,14 +82,24 @@ final class ReshardDriver {
 
     /** Returns whether the balancer finished within {@code timeout}. With a timeout of 0 it must finish. */
     boolean waitForBalance(Duration timeout) {
-        boolean isBalanced = RunClock.waitUntil(
-                () -> run.control().getStatus().getBalanced(),
-                POLL_INTERVAL,
-                timeout.isZero() ? COMMIT_TIMEOUT : timeout);
+        boolean isBalanced =
+                RunClock.waitUntil(this::isBalanced, POLL_INTERVAL, timeout.isZero() ? COMMIT_TIMEOUT : timeout);
         if (!isBalanced && timeout.isZero()) {
             throw new BenchException("the cluster is not balanced after " + COMMIT_TIMEOUT);
         }
         return isBalanced;
+    }
+
+    /** The status can say "balanced" for a moment after a stop has aborted every move, so rows must also be spread. */
+    private boolean isBalanced() {
+        StatusReply status = run.control().getStatus();
+        if (!status.getBalanced() || !run.getKeys().hasRows()) {
+            return status.getBalanced();
+        }
+        int halfShare = status.getChunkCount() / status.getShardCount() / 2;
+        return status.getHoldsCount() == 0
+                && status.getMovesInFlight() == 0
+                && run.control().getShards().stream().allMatch(shard -> shard.getChunkCount() >= halfShare);
     }
 
     /** Reshards all chunks to the home shards. Unless {@code abortAfter} is 0, aborts then, or when most is copied. */
