@@ -99,8 +99,14 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
         Message payload = findPayload(request);
         if (payload != null) {
             fields.putAll(ProtoTrees.toTree(payload));
+            // A node rejects a field that it does not know, so a request names only those that it needs.
+            payload.getDescriptorForType().getFields().stream()
+                    .filter(field -> !payload.getAllFields().containsKey(field))
+                    .map(FieldDescriptor::getName)
+                    .filter(name ->
+                            !requiredFields.contains(name) && !path.template().contains("{" + name + "}"))
+                    .forEach(fields::remove);
         }
-        fields.remove(STOP_ID_FIELD, "");
         if (request.getCommand().getKeepWindows()) {
             fields.put(
                     SCHEDULE_FIELD,

@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.StartCommand;
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +29,18 @@ class AdminRoutesTest {
 
     static List<AdminRoute> listRoutes() {
         return AdminRoutes.ALL;
+    }
+
+    @Test
+    void leavesOutFieldsThatHaveTheirDefault() {
+        AdminRequest start = AdminRequest.newBuilder()
+                .setCommand(Command.newBuilder()
+                        .setId("a")
+                        .setStart(StartCommand.newBuilder().setStopId("b")))
+                .build();
+
+        assertThat(Json.parseObject(AdminRoutes.encodeRequest(start).body().getBytes(UTF_8)))
+                .containsOnlyKeys("id", "caller", "invocation", "stop_id");
     }
 
     @Test
