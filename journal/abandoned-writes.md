@@ -9,12 +9,12 @@ session's floor stays at its oldest pending operation. Its pending writes of one
 
 | Library | Default timeout | Afterwards | Read in |
 |---|---|---|---|
-| Jedis 8 | 2 s | Closes, throws | Not read; the known default |
+| Jedis 8 | 2 s | Closes, throws | `Protocol.DEFAULT_TIMEOUT` |
 | go-redis 9.24 | 5 s | 3 retries | `options.go` |
 | redis-py 8.2 | 5 s (none in 7.4) | 10 retries | `_defaults.py`, `client.py` |
 | node-redis 6.4 | 5 s | Throws | `defaults.js` |
 | ioredis 6.2 | None | Resends after a reconnect | `RedisOptions.js` |
-| Lettuce 7 | 60 s | Resends after a reconnect | Not read; the known default |
+| Lettuce 7 | 60 s | Resends after a reconnect | `RedisURI.DEFAULT_TIMEOUT` |
 
 The abandoned copy can be in five places: on its way to the router, in a paused router's socket, in the router, on its way to a leader or in
 its socket, and in a log. The last is harmless, because the log keeps the order.
@@ -61,8 +61,14 @@ breaks such scripts. So input counts as a batch only if its client never waited:
 
 | Check | Before | After |
 |---|---|---|
-| `StockClientFaultsTest`, six libraries | Rows were lost | None |
+| `StockClientFaultsTest`, six libraries | 8 lost rows, of Jedis and go-redis | None |
 | Black-box scenario `shard-quorum` | 4 reads of an undone write | None |
+| The simulator, with everything but the leader's check | Fails in seed 1 | 1,640 seeds pass with the check |
 
 Wrong guess: the simulator's resending client first reported a violation in seed 99. It was the liveness phase's own write of that key, which a
-read still in flight saw. The cost on hot keys has not been measured.
+read still in flight saw.
+
+## Cost
+
+One run of `redis-benchmark` through three routers on ten keys, on a busy machine, gave 118,000 writes a second with a p99 of 31 to 35 ms, against
+140,000 and 10 to 11 ms in version 0.2.0. The storage engine changed in between too, so the share of the confirmations is not known.

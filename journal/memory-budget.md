@@ -31,6 +31,7 @@ One run each, on three servers of one machine at a load average of about 70 on 3
 | 64 such pipelines, never read | | 64 ms | 232 ms |
 | 1,000 of them | | `OVERLOADED` once, then 43 ms | 2.2 s |
 | 4,000 stalled `SET`s | | 331 ms | 446 ms |
+| 3,000 stalled frames of 2 MB on the peer port | | 13 ms | 4.6 s |
 
 The refusal in the fourth row comes from the first burst, in which every read still has the smallest reservation and the router's queue fills.
 

@@ -54,6 +54,18 @@ class RefusalTest extends PeerFixture {
     }
 
     @Test
+    void clientMayNotExceedTheLimitsOfABatch() throws Exception {
+        ClusterFile file = createCluster("a", false);
+        TestPeer receiver = startPeer(file, 1);
+        Envelope.Builder longBatch = Envelope.newBuilder();
+        for (int index = 0; index <= Limits.MAX_BATCH_OPERATIONS; index++) {
+            longBatch.getDataRequestBuilder().addOperationsBuilder();
+        }
+        assertRefused(startSender(file, 0, receiver), receiver, longBatch.build());
+        assertRefused(startSender(file, 0, receiver), receiver, createRequest(1, ClientInput.MAX_FRAME_BYTES));
+    }
+
+    @Test
     void clientMayNotSendNodeMessages() throws Exception {
         ClusterFile file = createCluster("a", false);
         TestPeer receiver = startPeer(file, 1);
