@@ -49,6 +49,7 @@ public final class RaftHost {
             throw new IllegalStateException("the Raft host of node " + host.nodeId + " is already started");
         }
         started = true;
+        host.pacer.setRateListener(host.stateStore::setBackgroundRate);
         host.pacer.start();
         host.transfers.start();
         Map<Integer, RaftCheckpoint> checkpoints = StorageFormat.readCheckpoints(host.stateStore);

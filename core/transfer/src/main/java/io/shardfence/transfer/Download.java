@@ -49,6 +49,7 @@ final class Download {
     private Phase phase = Phase.NEW;
     private long appendedByteCount;
     private long lastWatchMs;
+    private long lastRequestMs = Long.MIN_VALUE;
     /** The last time at which the current source was chosen, supplied a piece, or was not the cause of the wait. */
     private long lastTurnProgressMs;
     /** The same for any source. */
@@ -120,7 +121,7 @@ final class Download {
         int source = sources.getCurrent();
         return phase == Phase.RECEIVING
                 && getRequestedByteCount() < Math.min(table.getByteCount(), sources.getReadableByteCount(source))
-                && downloads.getWindow(source).admitPiece();
+                && downloads.admitPiece(source);
     }
 
     /** Requests up to {@code maxBytes}, and returns how many. */
@@ -139,8 +140,14 @@ final class Download {
             buffer = new PieceBuffer(window);
         }
         buffer.addRequest(request);
+        window.onRequest(request);
+        lastRequestMs = request.getSendTimeMs();
         context.send(source, TransferMessage.newBuilder().setPieceRequest(request));
         return request.getByteCount();
+    }
+
+    long getLastRequestMs() {
+        return lastRequestMs;
     }
 
     long getBufferedByteCount() {

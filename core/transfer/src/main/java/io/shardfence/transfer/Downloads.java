@@ -5,7 +5,6 @@ import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TablePiece;
 import io.shardfence.protocol.wire.TableStatus;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,18 +12,16 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the inbound rate, the memory and the windows among a node's downloads. They take turns, so that every relayed
- * file keeps growing, and the next node of its chain can tell a slow relay from a stuck one.
+ * Shares the inbound rate, the memory and the windows among a node's downloads. The oldest goes first, so that files finish
+ * one after another. The others still get a piece now and then, so that the next node of a chain sees that they are not stuck.
  */
 final class Downloads {
     /** Requested and not yet appended: enough for 200 MiB/s at a round trip of 200 ms. */
     static final long MAX_BUFFERED_BYTES = 48 << 20;
-    /** No piece is requested while this much waits for the disk. */
-    static final long MAX_WRITING_BYTES = 4 << 20;
+    /** No piece is requested while this many wait for the disk. */
+    static final int MAX_WRITING_PIECE_COUNT = 8;
 
-    /** At a low rate, pieces are small enough for this many each second. */
-    private static final int MIN_PIECES_PER_SECOND = 50;
-
+    private static final long MAX_TURN_INTERVAL_MS = 200;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     long corruptFileCount;
@@ -32,9 +29,9 @@ final class Downloads {
     private final TransferContext context;
     private final LongConsumer fileListener;
     private final Map<Long, Download> downloads = new LinkedHashMap<>();
-    private final ArrayDeque<Download> turns = new ArrayDeque<>();
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
     private Scheduler.@Nullable Cancellable grant;
+    private Scheduler.@Nullable Cancellable spacingTimer;
     private long writingBytes;
     private long receivedByteCount;
 
@@ -49,7 +46,6 @@ final class Downloads {
         if (download == null) {
             download = new Download(context, this, table);
             downloads.put(table.getId(), download);
-            turns.add(download);
             context.env().scheduler().defer(download::advance);
         }
         download.setSources(sources);
@@ -57,7 +53,7 @@ final class Downloads {
     }
 
     void remove(long id) {
-        turns.remove(downloads.remove(id));
+        downloads.remove(id);
         onFileChanged(id);
         requestGrant();
     }
@@ -87,7 +83,7 @@ final class Downloads {
     }
 
     boolean isDiskBehind() {
-        return writingBytes >= MAX_WRITING_BYTES;
+        return writingBytes >= (long) MAX_WRITING_PIECE_COUNT * PeerWindow.alignPieceBytes(context.pacer().getMaxPieceBytes());
     }
 
     void addWritingBytes(long byteCount) {
@@ -114,13 +110,13 @@ final class Downloads {
 
     void onPiece(int peer, TablePiece piece) {
         getPeer(peer).replyDeadlineMs = NOT_WAITING;
+        context.pacer().budget.onSourceBudget(piece.getDelayBudgetMs(), context.getNowMs());
         receivedByteCount += piece.getData().size();
         Download download = downloads.get(piece.getRequest().getTableId());
         if (download != null) {
             long sendTimeMs = piece.getRequest().getSendTimeMs();
             if (isPlausibleSendTime(sendTimeMs)) {
-                int budgetMs = Pacer.getSmallerBudgetMs(context.pacer().getDelayBudgetMs(), piece.getDelayBudgetMs());
-                getWindow(peer).onPiece(sendTimeMs, piece.getHoldTimeMs(), budgetMs, context.getNowMs());
+                getWindow(peer).onPiece(piece, context.pacer().getDelayBudgetMs(), context.getNowMs());
             }
             download.onPiece(peer, piece);
             requestGrant();
@@ -147,6 +143,22 @@ final class Downloads {
         return ageMs >= 0 && ageMs < Download.GIVE_UP_MS;
     }
 
+    /** Returns whether the window of {@code peer} admits a piece now. If only time is lacking, the requests resume later. */
+    boolean admitPiece(int peer) {
+        PeerWindow window = getWindow(peer);
+        if (!window.hasRoom()) {
+            return false;
+        }
+        long delayMs = window.getSpacingDelayMs(context.getNowMs());
+        if (delayMs > 0 && spacingTimer == null) {
+            spacingTimer = context.env().scheduler().schedule(delayMs, () -> {
+                spacingTimer = null;
+                requestGrant();
+            });
+        }
+        return delayMs == 0;
+    }
+
     private void requestGrant() {
         if (grant == null && findNextDownload() != null) {
             grant = context.pacer().acquire(Direction.INBOUND, 0, this::requestPiece);
@@ -157,30 +169,25 @@ final class Downloads {
         grant = null;
         Download download = findNextDownload();
         if (download != null) {
-            turns.add(turns.remove());
             Pacer pacer = context.pacer();
-            int maxBytes = PeerWindow.alignPieceBytes(pacer.getRate(Direction.INBOUND) / MIN_PIECES_PER_SECOND);
+            int maxBytes = PeerWindow.alignPieceBytes(pacer.getMaxPieceBytes());
             pacer.charge(Direction.INBOUND, download.requestPiece(maxBytes));
             requestGrant();
         }
     }
 
-    /** Rotates the first download that can request a piece to the head of the turns. */
     private @Nullable Download findNextDownload() {
         long bufferedBytes = 0;
-        for (Download download : turns) {
+        long overdueMs = context.getNowMs() - MAX_TURN_INTERVAL_MS;
+        Download next = null;
+        for (Download download : downloads.values()) {
             bufferedBytes += download.getBufferedByteCount();
-        }
-        if (bufferedBytes >= MAX_BUFFERED_BYTES || isDiskBehind()) {
-            return null;
-        }
-        for (int count = turns.size(); count > 0; count--) {
-            if (turns.element().canRequestPiece()) {
-                return turns.element();
+            boolean precedes = next == null || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs());
+            if (precedes && download.canRequestPiece()) {
+                next = download;
             }
-            turns.add(turns.remove());
         }
-        return null;
+        return bufferedBytes >= MAX_BUFFERED_BYTES || isDiskBehind() ? null : next;
     }
 
     private Peer getPeer(int peer) {

@@ -22,7 +22,9 @@ final class GrantQueue {
     private double debtBytes;
     private long updateTimeMs;
     private long byteCount;
-    private long waitCount;
+    private long reportedByteCount;
+    private boolean delayed;
+    private boolean paused;
 
     GrantQueue(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -30,21 +32,21 @@ final class GrantQueue {
         updateTimeMs = scheduler.getNowMs();
     }
 
-    /** {@code bytesPerSecond} may be 0 or infinite. */
-    void setRate(double bytesPerSecond) {
+    /** Since the last call: the bytes paid for, which spreads a large request over its time, and whether the rate delayed a request. */
+    record Usage(long byteCount, boolean delayed) {}
+
+    /** {@code bytesPerSecond} may be infinite. */
+    void setRate(double bytesPerSecond, boolean newPaused) {
         payDebt();
         bytesPerMs = bytesPerSecond / 1000;
+        paused = newPaused;
         if (!requests.isEmpty()) {
             grantTask.request();
         }
     }
 
-    double getRate() {
-        return bytesPerMs * 1000;
-    }
-
-    Scheduler.Cancellable acquire(long requestedBytes, Runnable onGranted) {
-        Request request = new Request(requestedBytes, onGranted);
+    Scheduler.Cancellable acquire(long requestedBytes, boolean pausable, Runnable onGranted) {
+        Request request = new Request(requestedBytes, pausable, onGranted);
         requests.add(request);
         grantTask.request();
         return request;
@@ -56,23 +58,22 @@ final class GrantQueue {
         byteCount += chargedBytes;
     }
 
-    /** Returns whether a request would be granted now. */
-    boolean isOpen() {
+    boolean isDelayingRequests() {
         payDebt();
-        return debtBytes <= 0 && bytesPerMs > 0;
-    }
-
-    boolean hasRequests() {
-        return !requests.isEmpty();
+        return !requests.isEmpty() && (debtBytes > 0 || findNextRequest() == null);
     }
 
     long getByteCount() {
         return byteCount;
     }
 
-    /** Returns a number that grows whenever the rate delays a request. */
-    long getWaitCount() {
-        return waitCount;
+    Usage takeUsage() {
+        payDebt();
+        long paidByteCount = byteCount - (long) Math.max(0, debtBytes);
+        Usage usage = new Usage(paidByteCount - reportedByteCount, delayed);
+        reportedByteCount = paidByteCount;
+        delayed = false;
+        return usage;
     }
 
     private void payDebt() {
@@ -90,24 +91,36 @@ final class GrantQueue {
             timer.cancel();
             timer = null;
         }
-        while (!requests.isEmpty() && isOpen()) {
-            Request request = requests.iterator().next();
+        for (Request request; (request = findNextRequest()) != null; ) {
+            payDebt();
+            if (debtBytes > 0) {
+                delayed = true;
+                timer = scheduler.schedule((long) Math.ceil(debtBytes / bytesPerMs), this::grantRequests);
+                return;
+            }
             requests.remove(request);
             charge(request.requestedBytes);
             request.onGranted.run();
         }
-        if (!requests.isEmpty() && bytesPerMs > 0) {
-            waitCount++;
-            timer = scheduler.schedule(Math.max(1, (long) Math.ceil(debtBytes / bytesPerMs)), this::grantRequests);
+    }
+
+    private @Nullable Request findNextRequest() {
+        for (Request request : requests) {
+            if (!paused || !request.pausable) {
+                return request;
+            }
         }
+        return null;
     }
 
     private final class Request implements Scheduler.Cancellable {
         final long requestedBytes;
+        final boolean pausable;
         final Runnable onGranted;
 
-        Request(long requestedBytes, Runnable onGranted) {
+        Request(long requestedBytes, boolean pausable, Runnable onGranted) {
             this.requestedBytes = requestedBytes;
+            this.pausable = pausable;
             this.onGranted = onGranted;
         }
 

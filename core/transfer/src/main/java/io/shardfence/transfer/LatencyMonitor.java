@@ -1,61 +1,74 @@
 package io.shardfence.transfer;
 
-/** Decides whether one kind of latency has risen above its baseline by more than the delay budget. */
+/**
+ * Keeps an error budget for one kind of latency. A sample is slow if it exceeds the baseline's p99 by more than the delay
+ * budget. Every sample adds to the balance, and each slow one takes 1 from it.
+ */
 final class LatencyMonitor {
     private static final long ACTIVITY_TIMEOUT_MS = 3_000;
+    /** Below 1%, so that the p99 is not slow. */
+    private static final double ALLOWED_SLOW_FRACTION = 0.005;
+    /** The slow samples that occur without background work are allowed too, with this much room for chance. */
+    private static final double BASELINE_SLOW_FACTOR = 1.5;
+    /** The balance holds at most the allowance of this time, as savings or as debt. */
+    private static final double WINDOW_MS = 5_000;
+    /** Fewer slow samples than this are chance. */
+    private static final double MIN_SAVINGS = 5;
 
     final LatencyBaseline baseline = new LatencyBaseline();
 
-    private final ErrorBudget p90Budget = new ErrorBudget(0.1, 500);
-    private final ErrorBudget p99Budget = new ErrorBudget(0.01, 5_000);
     private long activeUntilMs = Long.MIN_VALUE;
+    private double windowSampleCount;
+    private double balance = Double.POSITIVE_INFINITY;
+    private double tickStartBalance = balance;
+
+    /** In ascending order of severity. */
+    enum Verdict {
+        INCREASE,
+        HOLD,
+        DECREASE,
+        /** The latency rose without background work, which therefore did not cause the debt. */
+        BASELINE_ROSE
+    }
 
     boolean isActive(long nowMs) {
         return nowMs < activeUntilMs;
     }
 
-    void recordActivity(long nowMs) {
+    boolean hasCurrentBaseline(long nowMs) {
+        return isActive(nowMs) && baseline.isKnown();
+    }
+
+    /** Any sample pays into the balance. Only one that the present rate may have delayed can be slow. */
+    void addSample(long latencyMs, boolean attributable, int delayBudgetMs, long nowMs) {
         activeUntilMs = nowMs + ACTIVITY_TIMEOUT_MS;
+        windowSampleCount++;
+        balance += getAllowedFraction();
+        if (attributable && latencyMs > baseline.getP99Ms() + delayBudgetMs) {
+            balance--;
+        }
     }
 
-    /** Adds a sample that was taken during background work. */
-    void addSample(long latencyMs, int delayBudgetMs) {
-        p90Budget.addSample(latencyMs > baseline.getQuantiles().p90Ms() + delayBudgetMs);
-        p99Budget.addSample(latencyMs > baseline.getQuantiles().p99Ms() + delayBudgetMs);
+    Verdict finishTick(int delayBudgetMs, long nowMs) {
+        int previousP99Ms = baseline.getP99Ms();
+        baseline.onTick(nowMs, delayBudgetMs);
+        boolean baselineRose = baseline.getP99Ms() > previousP99Ms + delayBudgetMs;
+        windowSampleCount *= 1 - Pacer.TICK_MS / WINDOW_MS;
+        double maxDebt = getAllowedFraction() * windowSampleCount;
+        double maxSavings = MIN_SAVINGS + maxDebt;
+        boolean debtGrew = balance < tickStartBalance;
+        balance = isActive(nowMs) && !baselineRose ? Math.max(-maxDebt, Math.min(maxSavings, balance)) : maxSavings;
+        tickStartBalance = balance;
+        if (baselineRose) {
+            return Verdict.BASELINE_ROSE;
+        }
+        if (balance >= 0) {
+            return Verdict.INCREASE;
+        }
+        return debtGrew ? Verdict.DECREASE : Verdict.HOLD;
     }
 
-    /** Returns whether too many of the samples since the last call were slow. */
-    boolean finishTick(long nowMs, long tickMs) {
-        baseline.onTick(nowMs);
-        boolean p90Exceeded = p90Budget.finishTick(tickMs);
-        return p99Budget.finishTick(tickMs) || p90Exceeded;
-    }
-
-    /** Allows {@code slowFraction} of the samples to be slow, and saves the unused allowance of one window. */
-    private static final class ErrorBudget {
-        /** Fewer slow samples than this are chance. */
-        private static final double MIN_BALANCE = 3;
-
-        private final double slowFraction;
-        private final long windowMs;
-        private double windowSampleCount;
-        private double balance = MIN_BALANCE;
-
-        ErrorBudget(double slowFraction, long windowMs) {
-            this.slowFraction = slowFraction;
-            this.windowMs = windowMs;
-        }
-
-        void addSample(boolean slow) {
-            windowSampleCount++;
-            balance += slow ? slowFraction - 1 : slowFraction;
-        }
-
-        boolean finishTick(long tickMs) {
-            windowSampleCount *= 1 - (double) tickMs / windowMs;
-            boolean exhausted = balance < 0;
-            balance = exhausted ? MIN_BALANCE : Math.min(balance, MIN_BALANCE + slowFraction * windowSampleCount);
-            return exhausted;
-        }
+    private double getAllowedFraction() {
+        return ALLOWED_SLOW_FRACTION + BASELINE_SLOW_FACTOR * baseline.getSlowFraction();
     }
 }

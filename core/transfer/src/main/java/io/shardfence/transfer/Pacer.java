@@ -1,7 +1,10 @@
 package io.shardfence.transfer;
 
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.transfer.LatencyMonitor.Verdict;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -12,36 +15,30 @@ import java.util.function.LongConsumer;
  * together for a moment, by their wall clocks. See journal/pacer.md.
  */
 public final class Pacer {
-    /** The delay budget of a node that affects no users. */
-    static final int NO_BUDGET = 0;
-
     static final long TICK_MS = 50;
     static final long PAUSE_PERIOD_MS = 4_000;
-    static final long PAUSE_MS = 250;
+    static final long PAUSE_MS = 200;
 
-    /** The queues need this long to empty after a pause begins. */
+    /** The queues need this long to empty after a pause begins or the rate is cut. */
     private static final long DRAIN_MS = 30;
     /** Work that was granted may go on for this long. */
     private static final long IDLE_DELAY_MS = 1_000;
-    /** Of the users' p99 without background work. */
-    private static final double BUDGET_FRACTION = 0.4;
-    /** Two clock ticks, because a latency is the difference of two readings. */
-    private static final int MIN_BUDGET_MS = 2;
 
-    private static final long PEER_BUDGET_LIFETIME_MS = 3_000;
+    /** After this long without work, what earlier cuts found may no longer hold. */
+    private static final long CUT_LIFETIME_MS = 10_000;
+
+    private static final int MIN_PIECES_PER_SECOND = 50;
+    private static final double PIECES_PER_BUDGET = 3;
+
+    final DelayBudget budget;
 
     private final Scheduler scheduler;
     private final RateController controller = new RateController();
     private final Map<Direction, GrantQueue> queues = new EnumMap<>(Direction.class);
     private final Map<LatencyKind, LatencyMonitor> monitors = new EnumMap<>(LatencyKind.class);
-    private final Map<Direction, Long> tickStartByteCounts = new EnumMap<>(Direction.class);
     private LongConsumer rateListener = rate -> {};
     private double rateLimit = Double.POSITIVE_INFINITY;
-    private int delayBudgetMs = NO_BUDGET;
-    private int peerBudgetMs = NO_BUDGET;
-    private long peerBudgetExpiryMs = Long.MIN_VALUE;
     private long tickStartMs;
-    private long tickStartWaitCount;
     private long busyUntilMs = Long.MIN_VALUE;
     private long lastDecreaseMs = Long.MIN_VALUE;
     private long pauseStartMs = Long.MIN_VALUE;
@@ -59,11 +56,11 @@ public final class Pacer {
         this.scheduler = scheduler;
         for (Direction direction : Direction.values()) {
             queues.put(direction, new GrantQueue(scheduler));
-            tickStartByteCounts.put(direction, 0L);
         }
         for (LatencyKind kind : LatencyKind.values()) {
             monitors.put(kind, new LatencyMonitor());
         }
+        budget = new DelayBudget(getMonitor(LatencyKind.WRITE), getMonitor(LatencyKind.READ));
     }
 
     public void start() {
@@ -76,7 +73,7 @@ public final class Pacer {
      * are in order, and never within the call.
      */
     public Scheduler.Cancellable acquire(Direction direction, long byteCount, Runnable onGranted) {
-        return getQueue(direction).acquire(byteCount, onGranted);
+        return getQueue(direction).acquire(byteCount, true, onGranted);
     }
 
     /** Accounts for work that cannot wait, by delaying later grants. */
@@ -97,7 +94,10 @@ public final class Pacer {
         return rateLimit != Double.POSITIVE_INFINITY;
     }
 
-    /** {@code listener} receives the rate for work that paces itself, such as compaction; unlimited is Long.MAX_VALUE. */
+    /**
+     * {@code listener} receives the rate for the state store, which adds what its own deadlines need. It is Long.MAX_VALUE
+     * without users, and 0 while there is no other background work, because then no cut would follow a rise in latency.
+     */
     public void setRateListener(LongConsumer listener) {
         rateListener = listener;
     }
@@ -107,14 +107,13 @@ public final class Pacer {
         LatencyMonitor monitor = getMonitor(kind);
         long nowMs = scheduler.getNowMs();
         long startMs = nowMs - latencyMs;
-        monitor.recordActivity(nowMs);
-        boolean paused = startMs >= pauseStartMs + DRAIN_MS && startMs < pauseEndMs;
-        if (paused || startMs >= busyUntilMs || (controller.isAtMinimum() && startMs > lastDecreaseMs)) {
+        boolean unaffected = startMs >= busyUntilMs || (startMs >= pauseStartMs + DRAIN_MS && startMs < pauseEndMs);
+        boolean afterDecrease = startMs >= lastDecreaseMs + DRAIN_MS;
+        // Latency that remains at the minimum rate has another cause.
+        if (unaffected || (afterDecrease && controller.isAtMinimum())) {
             monitor.baseline.addSample(latencyMs, nowMs);
         }
-        if (!paused && startMs < busyUntilMs && startMs > lastDecreaseMs && delayBudgetMs != NO_BUDGET) {
-            monitor.addSample(latencyMs, delayBudgetMs);
-        }
+        monitor.addSample(latencyMs, !unaffected && afterDecrease && budget.exists(), budget.getMs(), nowMs);
     }
 
     /** Returns the bytes per second that {@code direction} may use outside a pause, or Long.MAX_VALUE if unlimited. */
@@ -129,13 +128,10 @@ public final class Pacer {
 
     /** Returns what delays the requests of {@code direction} now. */
     public Limit getLimit(Direction direction) {
-        GrantQueue queue = getQueue(direction);
-        if (!queue.hasRequests() || queue.isOpen()) {
+        if (!getQueue(direction).isDelayingRequests()) {
             return Limit.NONE;
         }
-        return direction != Direction.LOCAL && computeRate(direction) == rateLimit
-                ? Limit.OPERATOR_RATE
-                : Limit.USER_LATENCY;
+        return isCappedByOperator(direction) ? Limit.OPERATOR_RATE : Limit.USER_LATENCY;
     }
 
     /** Returns how often users' latency has cut the rate. */
@@ -145,34 +141,24 @@ public final class Pacer {
 
     /** Returns the delay that this node's background work may add to users' latency, or 0 if it affects no users. */
     public int getDelayBudgetMs() {
-        return delayBudgetMs;
+        return budget.getMs();
     }
 
-    /** Returns the budget of the users that this node serves itself. Writes, which cross more queues, take precedence. */
-    int computeOwnBudgetMs() {
-        for (LatencyKind kind : new LatencyKind[] {LatencyKind.WRITE, LatencyKind.READ}) {
-            LatencyMonitor monitor = getMonitor(kind);
-            if (monitor.isActive(scheduler.getNowMs()) && monitor.baseline.isKnown()) {
-                return Math.max(MIN_BUDGET_MS, (int)
-                        (BUDGET_FRACTION * monitor.baseline.getQuantiles().p99Ms()));
-            }
+    /** A requested piece is sent even in a pause. Its requester pauses too, and held pieces would leave in one burst. */
+    Scheduler.Cancellable acquireForPiece(Runnable onGranted) {
+        return getQueue(Direction.OUTBOUND).acquire(0, false, onGranted);
+    }
+
+    /**
+     * Returns the size of a piece that the bottleneck serves well within the delay budget, and that at a low rate still
+     * arrives many times a second.
+     */
+    long getMaxPieceBytes() {
+        double byteCount = computeRate(Direction.INBOUND) / MIN_PIECES_PER_SECOND;
+        if (budget.exists()) {
+            byteCount = Math.min(byteCount, controller.estimateCapacity() / 1000 * budget.getMs() / PIECES_PER_BUDGET);
         }
-        return NO_BUDGET;
-    }
-
-    /** Adopts the budget of a node whose users depend on this one. The smallest recent budget counts. */
-    void onPeerBudget(int budgetMs) {
-        long nowMs = scheduler.getNowMs();
-        if (budgetMs <= peerBudgetMs || nowMs >= peerBudgetExpiryMs - PEER_BUDGET_LIFETIME_MS / 2) {
-            peerBudgetMs = budgetMs;
-            peerBudgetExpiryMs = nowMs + PEER_BUDGET_LIFETIME_MS;
-        }
-    }
-
-    static int getSmallerBudgetMs(int firstMs, int secondMs) {
-        return firstMs == NO_BUDGET || secondMs == NO_BUDGET
-                ? Math.max(firstMs, secondMs)
-                : Math.min(firstMs, secondMs);
+        return (long) byteCount;
     }
 
     /** Ticks fall on multiples of {@link #TICK_MS} on the wall clock, and so on the edges of the pauses. */
@@ -180,55 +166,76 @@ public final class Pacer {
         long nowMs = scheduler.getNowMs();
         long phaseMs = Math.floorMod(scheduler.getWallTimeUs() / 1000, PAUSE_PERIOD_MS);
         scheduler.schedule(TICK_MS - phaseMs % TICK_MS, this::runTick);
-        delayBudgetMs = getSmallerBudgetMs(computeOwnBudgetMs(), nowMs < peerBudgetExpiryMs ? peerBudgetMs : NO_BUDGET);
+        budget.update(nowMs);
         adjustRate(nowMs);
-        if (phaseMs < PAUSE_MS && delayBudgetMs != NO_BUDGET && nowMs >= pauseStartMs + PAUSE_PERIOD_MS / 2) {
+        boolean pauseDue = budget.lacksBaseline(nowMs) || (budget.exists() && phaseMs < PAUSE_MS);
+        if (pauseDue && nowMs >= pauseStartMs + PAUSE_PERIOD_MS / 2) {
             pauseStartMs = nowMs;
-            pauseEndMs = nowMs + PAUSE_MS - phaseMs - 1;
+            // The tick that ends the pause may be early by the rounding of the two clocks.
+            pauseEndMs = nowMs + PAUSE_MS - phaseMs % TICK_MS - 1;
         }
         applyRate();
     }
 
     private void adjustRate(long nowMs) {
         long tickByteCount = 0;
-        long waitCount = 0;
+        boolean rateWasReached = false;
         for (Direction direction : Direction.values()) {
-            GrantQueue queue = getQueue(direction);
-            long startByteCount = tickStartByteCounts.getOrDefault(direction, 0L);
-            tickByteCount = Math.max(tickByteCount, queue.getByteCount() - startByteCount);
-            tickStartByteCounts.put(direction, queue.getByteCount());
-            waitCount += computeRate(direction) == controller.getRate() ? queue.getWaitCount() : 0;
-        }
-        boolean tooSlow = false;
-        for (LatencyMonitor monitor : monitors.values()) {
-            tooSlow |= monitor.finishTick(nowMs, TICK_MS);
+            GrantQueue.Usage usage = getQueue(direction).takeUsage();
+            tickByteCount = Math.max(tickByteCount, usage.byteCount());
+            rateWasReached |= usage.delayed() && !isCappedByOperator(direction);
         }
         if (tickByteCount > 0) {
+            if (nowMs >= busyUntilMs + CUT_LIFETIME_MS) {
+                controller.restartGrowth();
+            }
             busyUntilMs = nowMs + IDLE_DELAY_MS;
-        }
-        if (nowMs < busyUntilMs && tickStartMs >= pauseEndMs) {
-            controller.recordThroughput(tickByteCount * 1000.0 / Math.max(TICK_MS, nowMs - tickStartMs));
-        }
-        if (tooSlow) {
-            controller.decreaseRate();
-            lastDecreaseMs = nowMs;
-            decreaseCount++;
-        } else if (waitCount > tickStartWaitCount) {
-            controller.increaseRate();
+            if (tickStartMs >= pauseEndMs) {
+                controller.recordThroughput(tickByteCount * 1000.0 / Math.max(TICK_MS, nowMs - tickStartMs));
+            }
         }
         tickStartMs = nowMs;
-        tickStartWaitCount = waitCount;
+        switch (collectVerdict(nowMs)) {
+            case INCREASE -> {
+                if (rateWasReached) {
+                    controller.increaseRate();
+                }
+            }
+            case HOLD -> {}
+            case BASELINE_ROSE -> controller.restartGrowth();
+            case DECREASE -> {
+                controller.decreaseRate();
+                lastDecreaseMs = nowMs;
+                decreaseCount++;
+            }
+        }
+    }
+
+    private Verdict collectVerdict(long nowMs) {
+        Verdict verdict = Verdict.INCREASE;
+        for (LatencyMonitor monitor : monitors.values()) {
+            verdict = Collections.max(List.of(verdict, monitor.finishTick(budget.getMs(), nowMs)));
+        }
+        return verdict;
     }
 
     private void applyRate() {
         boolean paused = scheduler.getNowMs() < pauseEndMs;
-        queues.forEach((direction, queue) -> queue.setRate(paused ? 0 : computeRate(direction)));
-        rateListener.accept(getRate(Direction.LOCAL));
+        queues.forEach((direction, queue) -> queue.setRate(computeRate(direction), paused));
+        boolean controlled = !budget.exists() || scheduler.getNowMs() < busyUntilMs;
+        rateListener.accept(controlled ? getRate(Direction.LOCAL) : 0);
     }
 
     private double computeRate(Direction direction) {
-        double rate = delayBudgetMs == NO_BUDGET ? Double.POSITIVE_INFINITY : controller.getRate();
-        return direction == Direction.LOCAL ? rate : Math.min(rate, rateLimit);
+        return isCappedByOperator(direction) ? rateLimit : getControlledRate();
+    }
+
+    private boolean isCappedByOperator(Direction direction) {
+        return direction != Direction.LOCAL && rateLimit < getControlledRate();
+    }
+
+    private double getControlledRate() {
+        return budget.exists() ? controller.getRate() : Double.POSITIVE_INFINITY;
     }
 
     private GrantQueue getQueue(Direction direction) {

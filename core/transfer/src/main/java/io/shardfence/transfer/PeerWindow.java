@@ -1,5 +1,7 @@
 package io.shardfence.transfer;
 
+import io.shardfence.protocol.wire.TablePiece;
+import io.shardfence.protocol.wire.PieceRequest;
 import io.shardfence.protocol.Limits;
 
 /**
@@ -10,13 +12,19 @@ final class PeerWindow {
     /** Every piece but a file's last is a multiple of this, which suits direct I/O. */
     static final int MIN_PIECE_BYTES = 4 << 10;
 
-    private static final int PIECES_PER_WINDOW = 4;
+    private static final int MIN_PIECES_PER_WINDOW = 4;
     private static final long MIN_WINDOW_BYTES = 2 * MIN_PIECE_BYTES;
     private static final long INITIAL_WINDOW_BYTES = 64 << 10;
     /** A round's least delay is the standing queue, if it has enough samples to see past jitter. */
     private static final int ROUND_SAMPLE_COUNT = 6;
-    /** Without users, the queue must only stay far below Raft's timeouts. */
-    private static final long IDLE_TARGET_DELAY_MS = 20;
+    /** A longer queue adds no throughput. */
+    private static final double MAX_TARGET_DELAY_MS = 20;
+
+    private static final double TARGET_BUDGET_FRACTION = 0.75;
+    private static final double SPACING_GAIN = 1.1;
+    private static final double MAX_BURST_MS = 2;
+    private static final double IN_USE_FRACTION = 0.8;
+    private static final double UNUSED_DECAY_FACTOR = 0.9;
 
     private static final long BASE_DELAY_PERIOD_MS = 10_000;
     /** Above the pacer's pause and TCP's shortest retransmission timeout. */
@@ -26,35 +34,47 @@ final class PeerWindow {
 
     long inFlightBytes;
 
+    private final RecentMinimum recentDelaysMs = new RecentMinimum(BASE_DELAY_PERIOD_MS);
+    private long baseDelayMs;
     private double windowBytes = INITIAL_WINDOW_BYTES;
+    private double targetDelayMs = MAX_TARGET_DELAY_MS;
     private double smoothedRoundTripMs;
-    private long baseDelayMs = Long.MAX_VALUE;
-    private long previousBaseDelayMs = Long.MAX_VALUE;
-    private long basePeriodEndMs = Long.MIN_VALUE;
     private long roundStartMs = Long.MIN_VALUE;
     private int roundSampleCount;
     private long roundMinDelayMs = Long.MAX_VALUE;
     private long roundMinHoldMs = Long.MAX_VALUE;
-    private boolean roundWasFull;
+    private boolean roundWasUsed;
+    private double nextRequestMs = Double.NEGATIVE_INFINITY;
     private boolean slowStart = true;
 
     long getWindowBytes() {
         return (long) windowBytes;
     }
 
+    /** A piece's own transmission is part of its delay, and takes at most half of the target. */
     int getPieceBytes() {
-        return alignPieceBytes((long) windowBytes / PIECES_PER_WINDOW);
+        double pieceCount = Math.max(MIN_PIECES_PER_WINDOW, 2 * (baseDelayMs + targetDelayMs) / targetDelayMs);
+        return alignPieceBytes((long) (windowBytes / pieceCount));
     }
 
     static int alignPieceBytes(long byteCount) {
         return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(1, byteCount / MIN_PIECE_BYTES) * MIN_PIECE_BYTES);
     }
 
-    /** Returns whether another piece fits. Only a window that has been full grows, or it would admit a burst later. */
-    boolean admitPiece() {
-        boolean full = inFlightBytes + getPieceBytes() > windowBytes;
-        roundWasFull |= full;
-        return !full;
+    boolean hasRoom() {
+        return inFlightBytes + getPieceBytes() <= windowBytes;
+    }
+
+    /** Requests are spread over the round trip, or on a long link a whole window would enter the queue at once. */
+    long getSpacingDelayMs(long nowMs) {
+        return (long) Math.max(0, nextRequestMs - nowMs - MAX_BURST_MS);
+    }
+
+    /** Only a window that is in use grows, or it would admit a burst later. */
+    void onRequest(PieceRequest request) {
+        roundWasUsed |= isInUse();
+        double spacingMs = baseDelayMs * (request.getByteCount() / windowBytes) / (slowStart ? 2 : SPACING_GAIN);
+        nextRequestMs = Math.max(nextRequestMs, (double) request.getSendTimeMs()) + spacingMs;
     }
 
     long getTimeoutMs() {
@@ -62,46 +82,52 @@ final class PeerWindow {
     }
 
     void recordRoundTrip(long roundTripMs, long nowMs) {
-        if (nowMs >= basePeriodEndMs) {
-            previousBaseDelayMs = baseDelayMs;
-            baseDelayMs = Long.MAX_VALUE;
-            basePeriodEndMs = nowMs + BASE_DELAY_PERIOD_MS;
-        }
-        baseDelayMs = Math.min(baseDelayMs, roundTripMs);
+        recentDelaysMs.addValue(roundTripMs, nowMs);
+        baseDelayMs = recentDelaysMs.getMinimum(nowMs);
         double weight = smoothedRoundTripMs == 0 ? 1 : SMOOTHING_WEIGHT;
         smoothedRoundTripMs += weight * (roundTripMs - smoothedRoundTripMs);
     }
 
-    void onPiece(long sendTimeMs, long holdTimeMs, int delayBudgetMs, long nowMs) {
-        long delayMs = Math.max(0, nowMs - sendTimeMs - holdTimeMs);
+    void onPiece(TablePiece piece, int delayBudgetMs, long nowMs) {
+        long sendTimeMs = piece.getRequest().getSendTimeMs();
+        long delayMs = Math.max(0, nowMs - sendTimeMs - piece.getHoldTimeMs());
         recordRoundTrip(delayMs, nowMs);
+        targetDelayMs = delayBudgetMs == DelayBudget.NONE
+                ? MAX_TARGET_DELAY_MS
+                : Math.min(MAX_TARGET_DELAY_MS, TARGET_BUDGET_FRACTION * delayBudgetMs);
+        double allowedDelayMs = baseDelayMs + targetDelayMs;
+        if (slowStart && roundWasUsed && delayMs + piece.getHoldTimeMs() <= allowedDelayMs) {
+            windowBytes += piece.getData().size();
+        }
         if (sendTimeMs < roundStartMs) {
             return;
         }
         roundMinDelayMs = Math.min(roundMinDelayMs, delayMs);
-        roundMinHoldMs = Math.min(roundMinHoldMs, holdTimeMs);
+        roundMinHoldMs = Math.min(roundMinHoldMs, piece.getHoldTimeMs());
         if (++roundSampleCount >= ROUND_SAMPLE_COUNT) {
-            resizeWindow(delayBudgetMs == Pacer.NO_BUDGET ? IDLE_TARGET_DELAY_MS : delayBudgetMs / 2);
+            resizeWindow(allowedDelayMs);
             roundStartMs = nowMs;
             roundSampleCount = 0;
             roundMinDelayMs = Long.MAX_VALUE;
             roundMinHoldMs = Long.MAX_VALUE;
-            roundWasFull = false;
+            roundWasUsed = isInUse();
         }
     }
 
-    /** Scales the window to the size at which the same throughput would queue for {@code targetDelayMs}. */
-    private void resizeWindow(long targetDelayMs) {
-        long allowedDelayMs = Math.min(baseDelayMs, previousBaseDelayMs) + targetDelayMs;
-        double factor = (allowedDelayMs + 1.0) / (roundMinDelayMs + 1.0);
-        slowStart &= factor > 1;
-        if (roundMinHoldMs > MIN_TIMEOUT_MS / 2) {
+    private boolean isInUse() {
+        return inFlightBytes + getPieceBytes() > IN_USE_FRACTION * windowBytes;
+    }
+
+    /** Moves the window halfway to the size at which the same throughput would see {@code allowedDelayMs}. */
+    private void resizeWindow(double allowedDelayMs) {
+        double factor = Math.sqrt((allowedDelayMs + 1) / (double) (roundMinDelayMs + 1));
+        slowStart &= factor >= 1;
+        if (roundMinHoldMs > MIN_TIMEOUT_MS) {
             factor = 0;
-        } else if (!roundWasFull || roundMinHoldMs > allowedDelayMs) {
-            // The link is not the bottleneck.
+        } else if (!roundWasUsed) {
+            factor = Math.min(factor, UNUSED_DECAY_FACTOR);
+        } else if (slowStart || roundMinHoldMs > allowedDelayMs) {
             factor = Math.min(factor, 1);
-        } else if (slowStart) {
-            factor = 2;
         }
         windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes * Math.max(0.5, Math.min(2, factor)));
     }

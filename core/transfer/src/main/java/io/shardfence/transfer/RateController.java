@@ -1,27 +1,43 @@
 package io.shardfence.transfer;
 
-/** The control law: cuts the rate when users' latency is too high, and otherwise raises it while it is in use. */
+/**
+ * The control law. Cuts are multiplicative. Afterwards the rate returns quickly to somewhat below the throughput that
+ * was too high, stays near that for a while, and then grows ever faster, as in TCP CUBIC.
+ */
 final class RateController {
-    static final double MIN_RATE = 256 << 10;
-
+    private static final double MIN_RATE = 256 << 10;
     private static final double INITIAL_RATE = 16 << 20;
     /** The rate stays above this fraction of the highest throughput seen, so that every job ends. */
     private static final double MIN_FRACTION_OF_PEAK = 1.0 / 16;
 
     private static final double DECREASE_FACTOR = 0.75;
+    /** Lowers the plateau for a cut that follows another, which may only be due to the backlog of the earlier rate. */
+    private static final double REPEATED_DECREASE_FACTOR = 0.95;
+
     private static final double MAX_GROWTH_PER_TICK = 0.25;
-    /** The growth per tick rises by this much with each tick since the last cut. */
+    /** Above the plateau, the growth per tick rises by this much with each tick. */
     private static final double GROWTH_ACCELERATION = 0.0005;
+    /** A rate that is far above the throughput has not been tried, and would admit a burst. */
+    private static final double MAX_HEADROOM = 2;
 
     private static final double THROUGHPUT_WEIGHT = 0.2;
+    private static final double SUSTAINED_THROUGHPUT_WEIGHT = 0.1;
 
     private double rate = INITIAL_RATE;
-    private double growthPerTick = MAX_GROWTH_PER_TICK;
+    private double plateauRate = Double.POSITIVE_INFINITY;
+    private double growthPerTick;
+    private boolean decreasing;
     private double throughput;
+    private double sustainedThroughput;
     private double peakThroughput;
 
     double getRate() {
         return rate;
+    }
+
+    /** Returns the bytes per second of which the hardware is known to be capable. */
+    double estimateCapacity() {
+        return Math.max(INITIAL_RATE, peakThroughput);
     }
 
     boolean isAtMinimum() {
@@ -31,17 +47,31 @@ final class RateController {
     /** Records the bytes per second of the busiest direction, in a tick with background work. */
     void recordThroughput(double bytesPerSecond) {
         throughput += THROUGHPUT_WEIGHT * (bytesPerSecond - throughput);
-        peakThroughput = Math.max(peakThroughput, throughput);
+        sustainedThroughput += SUSTAINED_THROUGHPUT_WEIGHT * (throughput - sustainedThroughput);
+        peakThroughput = Math.max(peakThroughput, sustainedThroughput);
     }
 
     void decreaseRate() {
         rate = Math.max(getMinRate(), DECREASE_FACTOR * Math.min(rate, throughput));
+        plateauRate = decreasing ? REPEATED_DECREASE_FACTOR * plateauRate : rate;
+        decreasing = true;
         growthPerTick = 0;
     }
 
     void increaseRate() {
-        growthPerTick = Math.min(MAX_GROWTH_PER_TICK, growthPerTick + GROWTH_ACCELERATION);
-        rate *= 1 + growthPerTick;
+        decreasing = false;
+        double newRate = Math.min(plateauRate, rate * (1 + MAX_GROWTH_PER_TICK));
+        if (rate >= plateauRate) {
+            growthPerTick = Math.min(MAX_GROWTH_PER_TICK, growthPerTick + GROWTH_ACCELERATION);
+            newRate = rate * (1 + growthPerTick);
+        }
+        rate = Math.max(rate, Math.min(newRate, MAX_HEADROOM * throughput));
+    }
+
+    /** Forgets the earlier cuts. */
+    void restartGrowth() {
+        plateauRate = Double.POSITIVE_INFINITY;
+        decreasing = false;
     }
 
     private double getMinRate() {

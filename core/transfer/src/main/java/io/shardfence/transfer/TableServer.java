@@ -82,7 +82,7 @@ final class TableServer {
 
     private void requestGrant() {
         if (grant == null && !queue.isEmpty() && readingBytes < MAX_READING_BYTES) {
-            grant = context.pacer().acquire(Direction.OUTBOUND, 0, this::readNextPiece);
+            grant = context.pacer().acquireForPiece(this::readNextPiece);
         }
     }
 
@@ -121,7 +121,7 @@ final class TableServer {
         TablePiece.Builder piece = TablePiece.newBuilder()
                 .setRequest(request)
                 .setHoldTimeMs(context.getNowMs() - pending.arrivalMs())
-                .setDelayBudgetMs(context.pacer().getDelayBudgetMs())
+                .setDelayBudgetMs(context.pacer().budget.getGroupMs())
                 .setData(data);
         context.send(pending.peer(), TransferMessage.newBuilder().setPiece(piece));
     }

@@ -84,7 +84,7 @@ public final class TableTransfers {
             case CORRUPT_TABLE_ID -> server.onCorruptionReport(message.getCorruptTableId());
             case STATUS -> downloads.onStatus(peer, message.getStatus());
             case PIECE -> downloads.onPiece(peer, message.getPiece());
-            case DELAY_BUDGET_MS -> context.pacer().onPeerBudget(message.getDelayBudgetMs());
+            case DELAY_BUDGET_MS -> context.pacer().budget.onLeaderBudget(message.getDelayBudgetMs(), context.getNowMs());
             case BODY_NOT_SET -> {}
         }
     }
@@ -94,8 +94,8 @@ public final class TableTransfers {
     }
 
     private void announceBudget() {
-        int budgetMs = context.pacer().computeOwnBudgetMs();
-        if (budgetMs != Pacer.NO_BUDGET) {
+        int budgetMs = context.pacer().budget.getOwnMs();
+        if (budgetMs != DelayBudget.NONE) {
             groupPeers
                     .get()
                     .forEach(peer ->
