@@ -83,7 +83,9 @@ final class Downloads {
     }
 
     boolean isDiskBehind() {
-        return writingBytes >= (long) MAX_WRITING_PIECE_COUNT * PeerWindow.alignPieceBytes(context.pacer().getMaxPieceBytes());
+        return writingBytes
+                >= (long) MAX_WRITING_PIECE_COUNT
+                        * PeerWindow.alignPieceBytes(context.pacer().getMaxPieceBytes());
     }
 
     void addWritingBytes(long byteCount) {
@@ -182,7 +184,8 @@ final class Downloads {
         Download next = null;
         for (Download download : downloads.values()) {
             bufferedBytes += download.getBufferedByteCount();
-            boolean precedes = next == null || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs());
+            boolean precedes =
+                    next == null || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs());
             if (precedes && download.canRequestPiece()) {
                 next = download;
             }

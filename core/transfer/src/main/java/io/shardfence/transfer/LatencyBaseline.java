@@ -59,7 +59,8 @@ final class LatencyBaseline {
         }
         periodP99sMs.add(computePeriodP99Ms());
         p99Ms = periodP99sMs.stream().sorted().toList().get(periodP99sMs.size() / 2);
-        double slowCount = Arrays.stream(histogram).skip(p99Ms + delayBudgetMs + 1L).sum();
+        double slowCount =
+                Arrays.stream(histogram).skip(p99Ms + delayBudgetMs + 1L).sum();
         slowFraction += (Math.min(MAX_PERIOD_SLOW_FRACTION, slowCount / sampleCount) - slowFraction)
                 / (double) Math.min(++finishedPeriodCount, SLOW_FRACTION_PERIOD_COUNT);
         Arrays.fill(histogram, 0);
@@ -68,7 +69,9 @@ final class LatencyBaseline {
 
     private int computePeriodP99Ms() {
         int latencyMs = 0;
-        for (int count = histogram[0]; count < Math.min(sampleCount, 0.99 * (sampleCount + 1)); count += histogram[latencyMs]) {
+        for (int count = histogram[0];
+                count < Math.min(sampleCount, 0.99 * (sampleCount + 1));
+                count += histogram[latencyMs]) {
             latencyMs++;
         }
         return latencyMs;

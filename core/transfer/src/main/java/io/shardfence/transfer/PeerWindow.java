@@ -1,8 +1,8 @@
 package io.shardfence.transfer;
 
-import io.shardfence.protocol.wire.TablePiece;
-import io.shardfence.protocol.wire.PieceRequest;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.PieceRequest;
+import io.shardfence.protocol.wire.TablePiece;
 
 /**
  * The bytes that may be in flight from one peer. Pieces share the link's queue with users' messages, whatever the
@@ -14,7 +14,8 @@ final class PeerWindow {
 
     private static final int MIN_PIECES_PER_WINDOW = 4;
     private static final long MIN_WINDOW_BYTES = 2 * MIN_PIECE_BYTES;
-    private static final long INITIAL_WINDOW_BYTES = 64 << 10;
+    /** The first window is what a link of 4 Mbit/s holds. */
+    private static final long INITIAL_BYTES_PER_MS = 512;
     /** A round's least delay is the standing queue, if it has enough samples to see past jitter. */
     private static final int ROUND_SAMPLE_COUNT = 6;
     /** A longer queue adds no throughput. */
@@ -36,7 +37,7 @@ final class PeerWindow {
 
     private final RecentMinimum recentDelaysMs = new RecentMinimum(BASE_DELAY_PERIOD_MS);
     private long baseDelayMs;
-    private double windowBytes = INITIAL_WINDOW_BYTES;
+    private double windowBytes = MIN_WINDOW_BYTES;
     private double targetDelayMs = MAX_TARGET_DELAY_MS;
     private double smoothedRoundTripMs;
     private long roundStartMs = Long.MIN_VALUE;
@@ -45,6 +46,7 @@ final class PeerWindow {
     private long roundMinHoldMs = Long.MAX_VALUE;
     private boolean roundWasUsed;
     private double nextRequestMs = Double.NEGATIVE_INFINITY;
+    private boolean measured;
     private boolean slowStart = true;
 
     long getWindowBytes() {
@@ -84,8 +86,12 @@ final class PeerWindow {
     void recordRoundTrip(long roundTripMs, long nowMs) {
         recentDelaysMs.addValue(roundTripMs, nowMs);
         baseDelayMs = recentDelaysMs.getMinimum(nowMs);
-        double weight = smoothedRoundTripMs == 0 ? 1 : SMOOTHING_WEIGHT;
-        smoothedRoundTripMs += weight * (roundTripMs - smoothedRoundTripMs);
+        if (!measured) {
+            measured = true;
+            smoothedRoundTripMs = (double) roundTripMs;
+            windowBytes += INITIAL_BYTES_PER_MS * (double) Math.min(roundTripMs, MIN_TIMEOUT_MS / 2);
+        }
+        smoothedRoundTripMs += SMOOTHING_WEIGHT * (roundTripMs - smoothedRoundTripMs);
     }
 
     void onPiece(TablePiece piece, int delayBudgetMs, long nowMs) {

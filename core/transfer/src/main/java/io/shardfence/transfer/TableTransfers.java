@@ -84,7 +84,8 @@ public final class TableTransfers {
             case CORRUPT_TABLE_ID -> server.onCorruptionReport(message.getCorruptTableId());
             case STATUS -> downloads.onStatus(peer, message.getStatus());
             case PIECE -> downloads.onPiece(peer, message.getPiece());
-            case DELAY_BUDGET_MS -> context.pacer().budget.onLeaderBudget(message.getDelayBudgetMs(), context.getNowMs());
+            case DELAY_BUDGET_MS ->
+                context.pacer().budget.onLeaderBudget(message.getDelayBudgetMs(), context.getNowMs());
             case BODY_NOT_SET -> {}
         }
     }

@@ -12,7 +12,7 @@ final class FifoResource {
     }
 
     void submitJob(double serviceUs, Runnable onDone) {
-        busyUntilUs = Math.max(busyUntilUs, scheduler.getNowUs()) + serviceUs;
+        busyUntilUs = Math.max(busyUntilUs, (double) scheduler.getNowUs()) + serviceUs;
         scheduler.scheduleUs((long) Math.ceil(busyUntilUs) - scheduler.getNowUs(), onDone);
     }
 }

@@ -131,9 +131,15 @@ enum PacingScenario {
     public static void main(String[] arguments) {
         for (PacingScenario scenario : values()) {
             System.out.printf("%-30s", scenario);
-            LongStream.rangeClosed(1, 3).parallel().mapToObj(scenario::run).forEachOrdered(result -> System.out.printf(
-                    " | %3.0f%% %3.0f%% %.2f %.2f",
-                    100 * result.share, 100 * result.firstWindowShare, result.p99Ratio, result.worstWindowP99Ratio));
+            LongStream.rangeClosed(1, 3)
+                    .parallel()
+                    .mapToObj(scenario::run)
+                    .forEachOrdered(result -> System.out.printf(
+                            " | %3.0f%% %3.0f%% %.2f %.2f",
+                            100 * result.share,
+                            100 * result.firstWindowShare,
+                            result.p99Ratio,
+                            result.worstWindowP99Ratio));
             System.out.println();
         }
     }

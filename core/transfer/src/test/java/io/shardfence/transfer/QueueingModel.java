@@ -1,6 +1,5 @@
 package io.shardfence.transfer;
 
-import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
@@ -13,6 +12,7 @@ import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.TableFile;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -114,8 +114,10 @@ final class QueueingModel {
     }
 
     private void transferNextFile() {
-        TableFile table =
-                TableFile.newBuilder().setId(++lastTableId).setByteCount(FILE_BYTES).build();
+        TableFile table = TableFile.newBuilder()
+                .setId(++lastTableId)
+                .setByteCount(FILE_BYTES)
+                .build();
         getNode(DONOR).files.register(table);
         fetchTable(RELAY, table, List.of(DONOR), () -> {});
         fetchTable(FOLLOWER, table, List.of(RELAY, DONOR), () -> {
@@ -157,7 +159,9 @@ final class QueueingModel {
         long startMs = leader.process.getNowMs();
         Runnable reply = () -> scheduler.scheduleUs(drawDelayUs(settings.otherDelayUs), () -> {
             leader.pacer.recordLatency(LatencyKind.WRITE, leader.process.getNowMs() - startMs);
-            latencies.computeIfAbsent(startUs / 1_000_000, unused -> new ArrayList<>()).add(scheduler.getNowUs() - startUs);
+            latencies
+                    .computeIfAbsent(startUs / 1_000_000, unused -> new ArrayList<>())
+                    .add(scheduler.getNowUs() - startUs);
         });
         leader.transmit(follower, WRITE_BYTES, () -> follower.syncLog(() -> follower.transmit(leader, 50, reply)));
     }
@@ -189,7 +193,10 @@ final class QueueingModel {
         @Override
         public void send(int peer, Lane lane, Envelope message) {
             Node receiver = getNode(peer);
-            transmit(receiver, message.getSerializedSize(), () -> receiver.transfers.onMessage(id, message.getTransfer()));
+            transmit(
+                    receiver,
+                    message.getSerializedSize(),
+                    () -> receiver.transfers.onMessage(id, message.getTransfer()));
         }
 
         @Override
@@ -255,8 +262,10 @@ final class QueueingModel {
 
             @Override
             protected void computeChecksum(long tableId, Consumer<TableFile> onResult) {
-                process.defer(() -> onResult.accept(
-                        TableFile.newBuilder().setId(tableId).setByteCount(FILE_BYTES).build()));
+                process.defer(() -> onResult.accept(TableFile.newBuilder()
+                        .setId(tableId)
+                        .setByteCount(FILE_BYTES)
+                        .build()));
             }
 
             @Override

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Under random faults, whatever is reported as fetched is intact. Once they end, every fetch succeeds and nothing leaks. */
 class RandomTransferTest {
-    private static final int SEED_COUNT = Integer.getInteger("transfer.seedCount", 60);
+    private static final int SEED_COUNT = Integer.getInteger("transfer.seedCount", 150);
 
     @Test
     void fetchesSurviveRandomFaults() {
@@ -100,7 +100,8 @@ class RandomTransferTest {
                 }
                 default -> {
                     // Only the next verification can find damage to a file that has passed one.
-                    node.files.damageFile(goal.table.getId(), Damage.values()[random.nextInt(3)]);
+                    node.files.damageFile(
+                            goal.table.getId(), List.of(Damage.values()).get(random.nextInt(3)));
                     if (node.files.has(goal.table.getId())) {
                         restartNode(node);
                     }

@@ -1,12 +1,12 @@
 package io.shardfence.transfer;
 
-import io.shardfence.protocol.Limits;
 import static io.shardfence.transfer.TransferCluster.LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.fakes.LinkProfile;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.TableFiles.LabelledTable;
 import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.TableFile;
@@ -219,7 +219,8 @@ class TableTransfersTest {
         cluster.scheduler.runFor(Download.GIVE_UP_MS + 1_000);
 
         assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.DISK);
-        assertThat(first.transfers.getReceivedByteCount()).isLessThan(Downloads.MAX_WRITING_PIECE_COUNT * Limits.MAX_PIECE_BYTES + (1 << 20));
+        assertThat(first.transfers.getReceivedByteCount())
+                .isLessThan(Downloads.MAX_WRITING_PIECE_COUNT * Limits.MAX_PIECE_BYTES + (1 << 20));
         assertThat(result.await()).isEqualTo(Outcome.FETCHED);
     }
 
