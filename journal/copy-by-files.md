@@ -24,7 +24,9 @@ chunks, and a replica that lacked a file could not go on.
 
 The first rule was to rebuild as soon as any peer had applied the entry and lacked the file. With file 1 on A and B, and file 2 on A and C, A can
 delete both by its disk budget; B and C then both discard their state, and the loss of A's disk loses the shard. A voter now waits for an answer
-from every member. A learner does not, or a dead voter could never be replaced.
+from every member. A learner does not, or a dead voter could never be replaced, and neither does a voter that hears from a quorum that is past the entry.
+
+The simulator then found, in 2 of 5,000 seeds, that a replica waited for ever for a holder that had since left the group. Only members' answers count now.
 
 ## Changed keys
 

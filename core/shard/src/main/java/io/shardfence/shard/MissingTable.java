@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.Envelope;
@@ -54,7 +55,7 @@ final class MissingTable {
         long nowMs = server.getNowMs();
         if (isResolved()) {
             replica.resumeApplying();
-        } else if (!rebuildRequested && isLost()) {
+        } else if (nowMs >= pollTimeMs && !rebuildRequested && isLost()) {
             LOG.warn(
                     "shard={} needs a snapshot: no peer has the table file of entry {}",
                     request.getShard(),
@@ -94,17 +95,21 @@ final class MissingTable {
     }
 
     /**
-     * Two voters that each lack a file could together still be the only complete replica besides their source, so a voter
-     * gives up its state only when every other member has answered. A learner's state counts for nothing.
+     * Two voters that each lack a file could together still be the only complete replica besides their source. So a voter
+     * gives up its state only when a quorum is past the entry, or no member has the file. A learner's counts for nothing.
      */
     private boolean isLost() {
         int self = server.env().nodeId();
-        return getState() != TableState.TABLE_STATE_FETCHING
+        List<Integer> voters = replica.getVoters();
+        long pastCount = voters.stream()
+                .filter(node -> peerStates.get(node) == TableState.TABLE_STATE_GONE)
+                .count();
+        boolean allLackIt = replica.getMembers().stream()
+                .allMatch(node -> node == self
+                        || peerStates.getOrDefault(node, TableState.TABLE_STATE_HELD) != TableState.TABLE_STATE_HELD);
+        return getState() == TableState.TABLE_STATE_ABSENT
                 && peerStates.containsValue(TableState.TABLE_STATE_GONE)
-                && !peerStates.containsValue(TableState.TABLE_STATE_HELD)
-                && (!replica.getVoters().contains(self)
-                        || replica.getMembers().stream()
-                                .allMatch(node -> node == self || peerStates.containsKey(node)));
+                && (allLackIt || pastCount >= Groups.getQuorumSize(voters.size()) || !voters.contains(self));
     }
 
     private void fetchFrom(List<Integer> sources) {

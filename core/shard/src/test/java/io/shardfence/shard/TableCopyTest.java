@@ -135,6 +135,16 @@ class TableCopyTest {
         assertThat(replica.rebuildRequested).isFalse();
     }
 
+    @Test
+    void holderThatHasLeftTheGroupDoesNotPreventARebuild() {
+        TableRequest question = logMissingTable();
+        shard.onTableReply(PEER + 1, createReply(question, TableState.TABLE_STATE_HELD));
+
+        answerRequest(question, TableState.TABLE_STATE_GONE);
+
+        server.scheduler.waitUntil(() -> replica.rebuildRequested, 60_000);
+    }
+
     private TableRequest logMissingTable() {
         TableFile table = TableFile.newBuilder().setId(7).setByteCount(1).build();
         replica.propose(
@@ -171,13 +181,15 @@ class TableCopyTest {
     }
 
     private void answerRequest(TableRequest request, TableState state) {
-        shard.onTableReply(
-                PEER,
-                TableReply.newBuilder()
-                        .setTableId(request.getTable().getId())
-                        .setAppliedIndex(request.getAppliedIndex())
-                        .setState(state)
-                        .build());
+        shard.onTableReply(PEER, createReply(request, state));
+    }
+
+    private static TableReply createReply(TableRequest request, TableState state) {
+        return TableReply.newBuilder()
+                .setTableId(request.getTable().getId())
+                .setAppliedIndex(request.getAppliedIndex())
+                .setState(state)
+                .build();
     }
 
     private void applyDirective(boolean listsCopy) {

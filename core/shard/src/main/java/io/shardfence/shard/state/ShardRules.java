@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 
@@ -39,7 +40,7 @@ public class ShardRules {
 
     /** Returns whether enough voters hold a table file for the log to name it. */
     public boolean isTableQuorum(long holderCount, int voterCount) {
-        return holderCount > voterCount / 2;
+        return holderCount >= Groups.getQuorumSize(voterCount);
     }
 
     /** Returns how many client sessions keep their write records. A retry from an evicted one gets UNKNOWN. */
