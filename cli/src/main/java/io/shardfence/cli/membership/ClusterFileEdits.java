@@ -42,6 +42,6 @@ final class ClusterFileEdits {
                 node.httpPort(),
                 node.respPort(),
                 node.zone(),
-                node.dataDirectory());
+                node.dataDirectory(), node.storageMemoryMib());
     }
 }

@@ -12,18 +12,29 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A private namespace within a store. */
-final class PrefixedStore extends PrefixedReader implements KeyValueStore {
+final class PrefixedStore implements KeyValueStore {
     private final KeyValueStore store;
+    private final byte[] prefix;
     private boolean closed;
 
     PrefixedStore(KeyValueStore store, byte[] prefix) {
-        super(store, prefix);
+        this.prefix = prefix;
         this.store = store;
     }
 
     /** Forbids further writes, which would leak into a later user of the prefix. Pending reads never complete. */
     void close() {
         closed = true;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return store.get(addPrefix(key));
+    }
+
+    @Override
+    public void scan(byte[] start, byte[] end, Visitor visitor) {
+        store.scan(addPrefix(start), addPrefix(end), (key, value) -> visitor.visit(removePrefix(key), value));
     }
 
     @Override
@@ -54,7 +65,7 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
 
     @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
-        return new Snapshot(getOpenStore().openSnapshot(addPrefix(range)), prefix);
+        return new Snapshot(getOpenStore().openSnapshot(addPrefix(range)));
     }
 
     @Override
@@ -69,11 +80,24 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
         return store;
     }
 
-    private static final class Snapshot extends PrefixedReader implements StoreSnapshot {
+    private byte[] addPrefix(byte[] key) {
+        byte[] prefixed = Arrays.copyOf(prefix, prefix.length + key.length);
+        System.arraycopy(key, 0, prefixed, prefix.length, key.length);
+        return prefixed;
+    }
+
+    private KeyRange addPrefix(KeyRange range) {
+        return new KeyRange(addPrefix(range.start()), addPrefix(range.end()));
+    }
+
+    private byte[] removePrefix(byte[] key) {
+        return Arrays.copyOfRange(key, prefix.length, key.length);
+    }
+
+    private final class Snapshot implements StoreSnapshot {
         private final StoreSnapshot snapshot;
 
-        Snapshot(StoreSnapshot snapshot, byte[] prefix) {
-            super(snapshot, prefix);
+        Snapshot(StoreSnapshot snapshot) {
             this.snapshot = snapshot;
         }
 
@@ -84,7 +108,7 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
                     maxRowCount,
                     maxBytes,
                     page -> onPage.accept(new StorePage(
-                            page.keys().stream().map(this::removePrefix).toList(),
+                            page.keys().stream().map(PrefixedStore.this::removePrefix).toList(),
                             page.values(),
                             convertNextKey(page.nextKey()))));
         }
@@ -112,7 +136,7 @@ final class PrefixedStore extends PrefixedReader implements KeyValueStore {
         }
 
         private List<KeyRange> addPrefixes(List<KeyRange> ranges) {
-            return ranges.stream().map(this::addPrefix).toList();
+            return ranges.stream().map(PrefixedStore.this::addPrefix).toList();
         }
 
         private byte @Nullable [] convertNextKey(byte @Nullable [] nextKey) {

@@ -50,7 +50,8 @@ final class ClusterFileFormatter {
                 + ", peer_port: " + node.peerPort()
                 + ", http_port: " + node.httpPort()
                 + (node.respPort() == 0 ? "" : ", resp_port: " + node.respPort())
-                + ", data_directory: " + formatScalar(node.dataDirectory());
+                + ", data_directory: " + formatScalar(node.dataDirectory())
+ + (node.storageMemoryMib() == NodeEntry.DEFAULT_STORAGE_MEMORY_MIB ? "" : ", storage_memory_mib: " + node.storageMemoryMib());
     }
 
     private static String formatShard(int id, InitialShard shard) {

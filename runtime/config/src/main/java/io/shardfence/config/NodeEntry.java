@@ -13,6 +13,7 @@ import java.util.Locale;
  * @param respPort 0 on a coordinator
  * @param zone empty if the cluster has no zones
  * @param dataDirectory absolute, or relative to the cluster file
+ * @param storageMemoryMib the memory budget of the node's state store
  */
 public record NodeEntry(
         int id,
@@ -24,8 +25,14 @@ public record NodeEntry(
         int httpPort,
         int respPort,
         String zone,
-        String dataDirectory) {
+        String dataDirectory, int storageMemoryMib) {
     static final int MAX_PORT = 65_535;
+
+    /** Safe for many nodes on one machine. The page cache serves what the block cache misses. */
+    static final int DEFAULT_STORAGE_MEMORY_MIB = 256;
+
+    static final int MIN_STORAGE_MEMORY_MIB = 16;
+    static final int MAX_STORAGE_MEMORY_MIB = 1 << 20;
 
     public NodeEntry {
         Checks.checkRange("id", id, 1, Integer.MAX_VALUE);
@@ -43,6 +50,12 @@ public record NodeEntry(
             Checks.checkName("zone", zone);
         }
         Checks.checkPath("data_directory", dataDirectory);
+        Checks.checkRange("storage_memory_mib", storageMemoryMib, MIN_STORAGE_MEMORY_MIB, MAX_STORAGE_MEMORY_MIB);
+    }
+
+    /** Creates a node with the default memory budget. */
+    public NodeEntry(int id, String name, Role role, String host, String listenHost, int peerPort, int httpPort, int respPort, String zone, String dataDirectory) {
+        this(id, name, role, host, listenHost, peerPort, httpPort, respPort, zone, dataDirectory, DEFAULT_STORAGE_MEMORY_MIB);
     }
 
     public NodeInfo toNodeInfo() {

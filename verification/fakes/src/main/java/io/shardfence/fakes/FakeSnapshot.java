@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.env.StoreReader;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StorePage;
@@ -22,18 +23,6 @@ final class FakeSnapshot implements StoreSnapshot {
         this.store = store;
         this.range = range;
         this.image = image;
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-        checkRanges(List.of(KeyRange.createClosed(key, key)));
-        return image.get(key);
-    }
-
-    @Override
-    public void scan(byte[] start, byte[] end, Visitor visitor) {
-        checkRanges(List.of(new KeyRange(start, end)));
-        image.scan(start, end, visitor);
     }
 
     @Override
@@ -92,7 +81,7 @@ final class FakeSnapshot implements StoreSnapshot {
     }
 
     /** Returns the key that {@code visitor} refused, or null if it took all. */
-    private byte @Nullable [] visitRows(List<KeyRange> ranges, Visitor visitor) {
+    private byte @Nullable [] visitRows(List<KeyRange> ranges, StoreReader.Visitor visitor) {
         checkRanges(ranges);
         List<byte[]> refusedKeys = new ArrayList<>();
         for (int index = 0; index < ranges.size() && refusedKeys.isEmpty(); index++) {

@@ -37,10 +37,10 @@ class FakeDiskTest {
     @Test
     void crashKeepsTheLastCheckpointOrTheRunningOne() {
         state.put(KEY, new byte[] {1});
-        state.checkpoint(() -> {});
+        state.flush(() -> {});
         scheduler.runFor(100);
         state.put(KEY, new byte[] {2});
-        state.checkpoint(() -> {});
+        state.flush(() -> {});
         state.put(KEY, new byte[] {3});
 
         Stream<Integer> values =

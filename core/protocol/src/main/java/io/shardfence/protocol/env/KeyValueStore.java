@@ -12,15 +12,6 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueStore extends StoreReader {
     void put(byte[] key, byte[] value);
 
-    /** As {@link #put}, and reads the previous value. It blocks, and the listener's task runs within the call. */
-    default void exchange(byte[] key, byte[] value, ExchangeListener listener) {
-        byte[] previousValue = get(key);
-        put(key, value);
-        listener.createTask(previousValue).run();
-    }
-
-    default void finishExchanges() {}
-
     void delete(byte[] key);
 
     /** Takes constant time for a range of any size. The store reclaims the space by itself, within seconds. */
@@ -35,12 +26,6 @@ public interface KeyValueStore extends StoreReader {
     /** Includes uncommitted writes. Until it is closed it keeps old versions on the disk, also outside {@code range}. */
     StoreSnapshot openSnapshot(KeyRange range);
 
-    default StoreSnapshot openSnapshot() {
-        byte[] end = new byte[Long.BYTES];
-        Arrays.fill(end, (byte) 0xff);
-        return openSnapshot(new KeyRange(new byte[0], end));
-    }
-
     /**
      * Puts all rows of a file that {@link TableFiles#has} reports. Its keys are absolute: no namespace adds a prefix. The
      * caller keeps the file until a {@link StateStore#flush} after this call is durable.
@@ -50,9 +35,4 @@ public interface KeyValueStore extends StoreReader {
      * deleted. Ingesting the file again is harmless.
      */
     void ingestTable(long tableId);
-
-    /** Receives the value that an exchange replaced, or null if there was none. */
-    interface ExchangeListener {
-        Runnable createTask(byte @Nullable [] previousValue);
-    }
 }

@@ -41,14 +41,4 @@ public interface StateStore extends KeyValueStore {
      * damage, perhaps repeatedly, until the owner deletes it. An asynchronous call that met the damage never completes.
      */
     void setCorruptionListener(Consumer<KeyRange> listener);
-
-    /** The former name of {@link #flush}. */
-    default void checkpoint(Runnable onDurable) {
-        flush(onDurable);
-    }
-
-    /** The former name of {@link #getUncommittedByteCount}. */
-    default long getDirtyByteCount() {
-        return getUncommittedByteCount();
-    }
 }

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * A key range of a store at one instant. Every range passed to it must lie within that range, and is read in the order
  * given. No callback runs within its call, and pending callbacks may run in any order.
  */
-public interface StoreSnapshot extends StoreReader, AutoCloseable {
+public interface StoreSnapshot extends AutoCloseable {
     /** Keys that differ within this many bytes never share a table file, so dropping one such prefix unlinks files. */
     int TABLE_PREFIX_BYTES = 9;
 

@@ -1,7 +1,11 @@
 package io.shardfence.storage.rocks;
 
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Map;
 import io.shardfence.protocol.env.KeyRange;
 import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,6 +30,9 @@ final class BackgroundErrors {
 
     private final StoreThreads threads;
     private final Supplier<RocksDB> database;
+    /** The key range of each damaged table file, by its name. */
+    private final Map<String, KeyRange> corruptFiles = new ConcurrentHashMap<>();
+
     private volatile long diskFullTimeNs = System.nanoTime() - DISK_FULL_DURATION_NS;
     private volatile @Nullable Consumer<KeyRange> corruptionListener;
 
@@ -66,6 +73,15 @@ final class BackgroundErrors {
         return System.nanoTime() - diskFullTimeNs < DISK_FULL_DURATION_NS;
     }
 
+    /** Returns the ranges of the damaged files that still exist. A compaction that needs one of them fails. */
+    List<KeyRange> listCorruptRanges() {
+        if (corruptFiles.isEmpty()) {
+            return List.of();
+        }
+        corruptFiles.keySet().retainAll(database.get().getLiveFilesMetaData().stream().map(LiveFileMetaData::fileName).collect(Collectors.toSet()));
+        return List.copyOf(corruptFiles.values());
+    }
+
     void runReportingCorruption(StoreThreads.Task task) throws RocksDBException, IOException {
         try {
             task.run();
@@ -98,7 +114,9 @@ final class BackgroundErrors {
                 .findAny()
                 .orElseThrow(() -> error);
         KeyRange range = KeyRange.createClosed(file.smallestKey(), file.largestKey());
-        LOG.error("the keys {} are damaged: {}", range, error.getMessage());
+        if (corruptFiles.put(file.fileName(), range) == null) {
+            LOG.error("the keys {} are damaged: {}", range, error.getMessage());
+        }
         threads.runOnLogicThread(() -> listener.accept(range));
     }
 }

@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import org.rocksdb.MutableColumnFamilyOptions;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import io.shardfence.protocol.env.DiskUsage;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -13,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class BackgroundMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
     private static final long SAMPLE_INTERVAL_MS = 250;
-    private static final long STALLED_SAMPLE_INTERVAL_MS = 20;
+    private static final long STALLED_SAMPLE_INTERVAL_MS = 50;
     private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;
     private static final long MIN_BYTES_PER_SECOND = 8 << 20;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
@@ -24,36 +27,57 @@ final class BackgroundMonitor {
     private static final int DEBT_DEADLINE_S = 20;
 
     private static final int FLUSH_DEADLINE_S = 1;
+    private static final int WRITE_RATE_MULTIPLIER = 3;
     private static final int UNLINK_DEADLINE_S = 3;
-    private static final int UNPACED_LEVEL0_FILE_COUNT = 10;
-    private static final int STALLING_LEVEL0_FILE_COUNT = 20;
+    private static final int UNPACED_LEVEL0_FILE_COUNT = 16;
+    private static final int STALLING_LEVEL0_FILE_COUNT = 24;
     private static final long MAX_DEBT_BYTES = 64L << 30;
 
     /** With fewer reserves than this free, old versions are dropped as fast as the disk allows. */
     private static final int LOW_SPACE_RESERVE_COUNT = 2;
 
+    /**
+     * The spare space is what the last level and the reserve leave. The upper levels, which may be all old versions,
+     * aim at half of it, and writes wait for compaction beyond this share.
+     */
+    private static final double MAX_SPARE_SHARE = 0.75;
+
+    private static final double UNPACED_SPARE_SHARE = 0.6;
+    private static final int MIN_LEVEL_MULTIPLIER = 10;
+    private static final int MAX_LEVEL_MULTIPLIER = 40;
+    private static final String LAST_LEVEL_BYTES_KEY = "compaction.L" + StateDatabase.LAST_LEVEL + ".SizeBytes";
+
     private final StateDatabase database;
     private final StoreThreads threads;
     private final BackgroundErrors errors;
-    private final DiskSpace diskSpace;
+    private final StoreDisk disk;
+    private final AtomicLong writtenByteCount = new AtomicLong();
+    private long sampleTimeNs = System.nanoTime();
+    private long writeBytesPerSecond;
     private long unlinkedBytesPerSecond;
     private volatile long requestedBytesPerSecond = DEFAULT_BYTES_PER_SECOND;
     private volatile DiskUsage usage = new DiskUsage(0, 0, 0, 0, 0);
+    private int levelMultiplier = MIN_LEVEL_MULTIPLIER;
+    private volatile long upperLevelBytes;
     private volatile boolean reclaiming;
     private volatile boolean compactionBehind;
     private volatile boolean diskNearlyFull;
 
-    BackgroundMonitor(StateDatabase database, StoreThreads threads, BackgroundErrors errors, DiskSpace diskSpace)
+    BackgroundMonitor(StateDatabase database, StoreThreads threads, BackgroundErrors errors, StoreDisk disk)
             throws RocksDBException {
         this.database = database;
         this.threads = threads;
         this.errors = errors;
-        this.diskSpace = diskSpace;
+        this.disk = disk;
         takeSample();
     }
 
     void setRequestedRate(long bytesPerSecond) {
         requestedBytesPerSecond = bytesPerSecond;
+    }
+
+    void recordWrite(long byteCount) {
+        writtenByteCount.addAndGet(byteCount);
     }
 
     void setReclaiming(boolean reclaiming) {
@@ -62,6 +86,10 @@ final class BackgroundMonitor {
 
     DiskUsage getUsage() {
         return usage;
+    }
+
+    long getUpperLevelBytes() {
+        return upperLevelBytes;
     }
 
     boolean isCompactionBehind() {
@@ -78,32 +106,63 @@ final class BackgroundMonitor {
     }
 
     private void takeSample() throws RocksDBException {
+        sampleWriteRate();
         RocksDB rocks = database.rocks;
         long liveBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
         long debtBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
         int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
         // The finished output of running compactions, and files that wait to be unlinked.
         long transientBytes = Math.max(0, database.fileManager.getTotalSize() - liveBytes);
-        long freeBytes = diskSpace.getFreeBytes();
+        upperLevelBytes = Math.max(0, liveBytes - (long) Double.parseDouble(rocks.getMapProperty("rocksdb.cfstats").getOrDefault(LAST_LEVEL_BYTES_KEY, "0")));
+        long freeBytes = disk.getFreeBytes();
         long reserveBytes = database.sizes.getReserveBytes(liveBytes);
-        usage = new DiskUsage(diskSpace.getCapacityBytes(), freeBytes, liveBytes, debtBytes, reserveBytes);
+        usage = new DiskUsage(disk.getCapacityBytes(), freeBytes, liveBytes, debtBytes, reserveBytes);
         setDiskNearlyFull(errors.isDiskFull() || freeBytes + Math.min(transientBytes, reserveBytes / 2) < reserveBytes);
-        // Compaction cannot catch up on a full disk, and the writer may hold the deletions that would free it.
-        compactionBehind = !errors.isDiskFull()
+        long spareBytes = freeBytes + transientBytes + upperLevelBytes - reserveBytes;
+        adaptLevelMultiplier(liveBytes - upperLevelBytes, spareBytes);
+        // Compaction cannot catch up on a full disk or past a damaged file, and the writer may hold the deletions that help.
+        compactionBehind = !errors.isDiskFull() && errors.listCorruptRanges().isEmpty()
                 && (level0FileCount >= STALLING_LEVEL0_FILE_COUNT
-                        || debtBytes
-                                > Math.min(
-                                        MAX_DEBT_BYTES, Math.max(freeBytes, LOW_SPACE_RESERVE_COUNT * reserveBytes)));
-        boolean unpaced = compactionBehind || level0FileCount >= UNPACED_LEVEL0_FILE_COUNT || isSpaceLow();
+                        || debtBytes > (upperLevelBytes > MAX_SPARE_SHARE * spareBytes ? 0 : MAX_DEBT_BYTES));
+        boolean unpaced = compactionBehind || level0FileCount >= UNPACED_LEVEL0_FILE_COUNT || isSpaceLow() || upperLevelBytes > UNPACED_SPARE_SHARE * spareBytes;
         database.rateLimiter.setBytesPerSecond(unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes));
         paceUnlinks(transientBytes);
         threads.monitor.schedule(
                 unpaced && debtBytes > 0 ? STALLED_SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS, this::takeSample);
     }
 
+    /** A larger multiplier makes the upper levels smaller, at the cost of more rewriting. */
+    private void adaptLevelMultiplier(long lastLevelBytes, long spareBytes) throws RocksDBException {
+        double neededMultiplier = 2.0 * lastLevelBytes / Math.max(1, spareBytes);
+        int multiplier = levelMultiplier;
+        if (neededMultiplier > multiplier && multiplier < MAX_LEVEL_MULTIPLIER) {
+            multiplier *= 2;
+        } else if (neededMultiplier < multiplier / 3.0 && multiplier > MIN_LEVEL_MULTIPLIER) {
+            multiplier /= 2;
+        } else {
+            return;
+        }
+        levelMultiplier = multiplier;
+        try {
+            // The typed setter throws on every value.
+            database.rocks.setOptions(MutableColumnFamilyOptions.parse("max_bytes_for_level_multiplier=" + multiplier).build());
+        } catch (RocksDBException e) {
+            // The option applies before RocksDB saves it to a file, which nothing reads.
+            LOG.warn("cannot save the options of {}: {}", database.directory, e.getMessage());
+        }
+    }
+
+    private void sampleWriteRate() {
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sampleTimeNs);
+        if (elapsedMs >= SAMPLE_INTERVAL_MS) {
+            writeBytesPerSecond = Math.max(writtenByteCount.getAndSet(0) * 1000 / elapsedMs, writeBytesPerSecond * 9 / 10);
+            sampleTimeNs = System.nanoTime();
+        }
+    }
+
     private long computePacedRate(long debtBytes) throws RocksDBException {
         long memtableBytes = database.rocks.getLongProperty("rocksdb.cur-size-all-mem-tables");
-        long neededRate = MIN_BYTES_PER_SECOND + debtBytes / DEBT_DEADLINE_S + memtableBytes / FLUSH_DEADLINE_S;
+        long neededRate = MIN_BYTES_PER_SECOND + WRITE_RATE_MULTIPLIER * writeBytesPerSecond + debtBytes / DEBT_DEADLINE_S + memtableBytes / FLUSH_DEADLINE_S;
         return Math.max(requestedBytesPerSecond, Math.max(neededRate, reclaiming ? RECLAIMING_BYTES_PER_SECOND : 0));
     }
 

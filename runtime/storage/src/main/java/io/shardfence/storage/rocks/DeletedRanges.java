@@ -111,6 +111,16 @@ final class DeletedRanges {
         List.copyOf(openSnapshots.keySet()).forEach(this::releaseSnapshot);
     }
 
+    /** If {@code range} is deleted whole and in no snapshot, has the next {@link #unlinkFiles} cover it, and returns true. */
+    boolean scheduleUnlink(KeyRange range) {
+        RangeMap.Entry<Deletion> entry = largeRanges.findEntry(range.start());
+        if (entry == null || !entry.range().encloses(range) || isVisibleToSnapshot(entry)) {
+            return false;
+        }
+        largeRanges.put(entry.range(), new Deletion(entry.value().sequence(), NOT_UNLINKED));
+        return true;
+    }
+
     boolean hasRangeAbove(long durableSequence) {
         return largeRanges.listEntries().stream()
                 .anyMatch(entry -> entry.value().sequence() > durableSequence);

@@ -12,7 +12,7 @@ import org.rocksdb.LevelMetaData;
 import org.rocksdb.SstFileMetaData;
 
 /**
- * Decides when a disk that is short of space has all levels merged into the last, a slice at a time. Nothing else would
+ * Decides when a nearly full disk has all levels merged into the last, a slice at a time. Nothing else would
  * drop old versions once growth is refused, because RocksDB compacts only as data arrives.
  */
 final class FullCompaction {
@@ -38,7 +38,7 @@ final class FullCompaction {
     /** Returns the next range to compact, or null if none is due. */
     @Nullable
     KeyRange takeSlice() {
-        if (!monitor.isSpaceLow()) {
+        if (!monitor.isDiskNearlyFull()) {
             slices.clear();
         } else if (!slices.isEmpty()) {
             // Passes take at most half of the time.
@@ -50,20 +50,14 @@ final class FullCompaction {
     }
 
     private void startIfDue() {
-        ColumnFamilyMetaData metadata = database.rocks.getColumnFamilyMetaData();
-        LevelMetaData lastLevel = metadata.levels().get(metadata.levels().size() - 1);
-        long upperBytes = metadata.size() - lastLevel.size();
-        long reserveBytes = monitor.getUsage().reserveBytes();
         long deletionCount = pointDeletionCount.getAsLong();
-        boolean due = monitor.isDiskNearlyFull()
-                ? upperBytes >= reserveBytes / 8 || deletionCount != compactedDeletionCount
-                : upperBytes >= reserveBytes;
+        boolean due = monitor.getUpperLevelBytes() >= monitor.getUsage().reserveBytes() / 8 || deletionCount != compactedDeletionCount;
         if (!due) {
             return;
         }
         compactedDeletionCount = deletionCount;
         startTimeNs = System.nanoTime();
-        List<SstFileMetaData> files = lastLevel.files();
+        List<SstFileMetaData> files = database.rocks.getColumnFamilyMetaData().levels().get(StateDatabase.LAST_LEVEL).files();
         int step = Math.min(MAX_FILES_PER_SLICE, 1 + files.size() / MIN_SLICE_COUNT);
         byte[] start = {0};
         for (int index = step; index < files.size(); index += step) {

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import java.util.concurrent.TimeUnit;
 import io.shardfence.protocol.env.KeyRange;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -29,7 +30,7 @@ final class Overlay {
 
     void addPoint(byte[] key, byte @Nullable [] value) {
         Write.Point point = new Write.Point(nextIndex, key, value);
-        addWrite(point, key.length + (value == null ? 0 : value.length)).points.put(point, point);
+        addWrite(point, point.getByteCount()).points.put(point, point);
     }
 
     void addRangeDeletion(KeyRange range) {
@@ -59,6 +60,7 @@ final class Overlay {
         removeWrittenBatches();
         Batch batch = batches.getFirst();
         batch.endIndex = nextIndex;
+        batch.commitTimeNs = System.nanoTime();
         committedByteCount += batch.byteCount;
         handedOverWriteCount = 0;
         batches.addFirst(new Batch());
@@ -77,6 +79,11 @@ final class Overlay {
     int getCommittedBatchCount() {
         removeWrittenBatches();
         return batches.size() - 1;
+    }
+
+    /** Returns how long the oldest committed batch has waited, or 0 if there is none. */
+    long getOldestBatchAgeMs() {
+        return getCommittedBatchCount() == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batches.getLast().commitTimeNs);
     }
 
     KeyLookup lookUp(byte[] key) {
@@ -137,6 +144,7 @@ final class Overlay {
         final RangeMap<Write> rangeDeletions = new RangeMap<>();
         long byteCount;
         long endIndex;
+        long commitTimeNs;
         volatile boolean written;
     }
 }

@@ -42,27 +42,6 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public byte @Nullable [] get(byte[] key) {
-        byte[][] result = {null};
-        KeyRange keys = KeyRange.createClosed(key, key);
-        scan(keys.start(), keys.end(), (unused, value) -> {
-            result[0] = value;
-            return false;
-        });
-        return result[0];
-    }
-
-    @Override
-    public void scan(byte[] start, byte[] end, Visitor visitor) {
-        List<KeyRange> ranges = checkRanges(List.of(new KeyRange(start, end)));
-        try {
-            visitRows(ranges, ReadOptions::new, (key, cursor) -> visitor.visit(key, cursor.getValue()));
-        } catch (RocksDBException e) {
-            throw context.database().instance.createError("scan", e);
-        }
-    }
-
-    @Override
     public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         submitCall(context.threads().pageReaders, () -> {

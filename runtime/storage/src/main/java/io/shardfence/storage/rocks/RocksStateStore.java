@@ -24,6 +24,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     /** Each committed batch that waits costs every read a lookup. */
     private static final int MAX_WAITING_BATCH_COUNT = 64;
 
+    /** A shorter stall only delays writes. */
+    private static final long CONGESTED_BATCH_AGE_MS = 1_000;
+
     private static final int CONGESTED_READ_COUNT = 4_096;
 
     private final DiskTableFiles tableFiles;
@@ -40,14 +43,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore(Path directory, StateStoreOptions options, Executor logicExecutor) {
-        this(directory, options, logicExecutor, DiskSpace.forDirectory(directory), Reclaimer.ROUND_INTERVAL_MS);
+        this(directory, options, logicExecutor, StoreDisk.forDirectory(directory), Reclaimer.ROUND_INTERVAL_MS);
     }
 
     RocksStateStore(
             Path directory,
             StateStoreOptions options,
             Executor logicExecutor,
-            DiskSpace diskSpace,
+            StoreDisk disk,
             long reclaimIntervalMs) {
         tableFiles = new DiskTableFiles(directory.resolve("tables"), logicExecutor);
         RocksInstance instance = new RocksInstance(directory, StateDatabase::createBaseOptions);
@@ -55,16 +58,16 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();
         errors = new BackgroundErrors(threads, () -> threads.awaitResult(openedDatabase));
         try {
-            StoreSizes sizes = new StoreSizes(options.memoryBudgetBytes(), diskSpace.getCapacityBytes());
+            StoreSizes sizes = new StoreSizes(options.memoryBudgetBytes(), disk.getCapacityBytes());
             database = new StateDatabase(
                     directory,
                     sizes,
-                    options.partitionsTables(),
+                    options.partitionsTables(), disk.supportsDirectWrites(),
                     instance,
                     errors.createListener(threads.monitor::submit));
             openedDatabase.complete(database.rocks);
             deletedRanges = new DeletedRanges(database);
-            monitor = new BackgroundMonitor(database, threads, errors, diskSpace);
+            monitor = new BackgroundMonitor(database, threads, errors, disk);
         } catch (RocksDBException | RuntimeException e) {
             threads.close(() -> {});
             instance.close();
@@ -74,7 +77,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     : StorageException.forFailure("cannot open " + directory, e);
         }
         flusher = new Flusher(database, threads);
-        writer = new StoreWriter(database, threads, flusher, deletedRanges, monitor::isCompactionBehind);
+        writer = new StoreWriter(database, threads, flusher, deletedRanges, monitor, errors);
         reader = new PointReader(database, threads, errors);
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
         new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, reclaimIntervalMs).start();
@@ -188,7 +191,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public boolean isCongested() {
-        return (isWriteStalled() && (monitor.isCompactionBehind() || errors.isDiskFull()))
+        return (isWriteStalled() && overlay.getOldestBatchAgeMs() >= CONGESTED_BATCH_AGE_MS)
                 || threads.readers.getQueuedTaskCount() >= CONGESTED_READ_COUNT;
     }
 

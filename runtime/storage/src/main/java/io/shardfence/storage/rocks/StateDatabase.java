@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import org.rocksdb.LiveFileMetaData;
+import java.util.Set;
+import io.shardfence.storage.StorageException;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -38,8 +41,12 @@ import org.rocksdb.WriteOptions;
 
 /** The RocksDB database of a state store, and its configuration. See journal/leveled-state-store.md. */
 final class StateDatabase {
-    static final int LEVEL0_COMPACTION_FILE_COUNT = 4;
+    static final int LAST_LEVEL = 6;
 
+    /** Level 0 is compacted at this many full memtables, or this many files of any size. */
+    private static final int LEVEL0_MEMTABLE_COUNT = 4;
+
+    private static final int LEVEL0_FILE_COUNT = 10;
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int COMPACTION_THREAD_COUNT = 2;
     private static final int MAX_FILES_PER_COMPACTION = 5;
@@ -60,7 +67,7 @@ final class StateDatabase {
     StateDatabase(
             Path directory,
             StoreSizes sizes,
-            boolean partitionsTables,
+            boolean partitionsTables, boolean directWrites,
             RocksInstance instance,
             AbstractEventListener listener) {
         this.directory = directory;
@@ -73,7 +80,6 @@ final class StateDatabase {
         } catch (RocksDBException e) {
             throw instance.createError("open", e);
         }
-        boolean directWrites = supportsDirectWrites(directory);
         exportOptions = instance.registerResource(new EnvOptions())
                 .setUseDirectWrites(directWrites)
                 .setBytesPerSync(1 << 20);
@@ -101,6 +107,7 @@ final class StateDatabase {
                 .setParanoidChecks(false)
                 .setListeners(List.of(instance.registerResource(listener)));
         rocks = instance.openDatabase();
+        checkTableFiles();
     }
 
     /**
@@ -147,10 +154,21 @@ final class StateDatabase {
         }
     }
 
+    /** Without paranoid checks, RocksDB notices a missing file only when it reads it. */
+    private void checkTableFiles() {
+        Set<String> names = Set.of(Objects.requireNonNull(directory.toFile().list()));
+        for (LiveFileMetaData file : rocks.getLiveFilesMetaData()) {
+            String name = Path.of(file.fileName()).toFile().getName();
+            if (!names.contains(name)) {
+                throw StorageException.forCorruption(directory.resolve(name) + " is missing");
+            }
+        }
+    }
+
     private void configureCompaction(Options options) {
         options.setLevelCompactionDynamicLevelBytes(true)
-                .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
-                .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILE_COUNT * sizes.getMemtableBytes())
+                .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
+                .setMaxBytesForLevelBase(LEVEL0_MEMTABLE_COUNT * sizes.getMemtableBytes())
                 .setTargetFileSizeBase(sizes.getTableFileBytes())
                 .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes());
         setThreadCounts(options);
@@ -178,21 +196,5 @@ final class StateDatabase {
                         .setPartitionFilters(true)
                         .setCacheIndexAndFilterBlocks(true)
                         .setPinTopLevelIndexAndFilter(true));
-    }
-
-    /** Direct writes cost a tenth of the CPU time, and leave no dirty pages in front of the log's fsync. */
-    private static boolean supportsDirectWrites(Path directory) {
-        try {
-            FileChannel.open(
-                            directory.resolve("direct-io-probe"),
-                            StandardOpenOption.CREATE,
-                            StandardOpenOption.WRITE,
-                            StandardOpenOption.DELETE_ON_CLOSE,
-                            ExtendedOpenOption.DIRECT)
-                    .close();
-            return true;
-        } catch (IOException | UnsupportedOperationException e) {
-            return false;
-        }
     }
 }

@@ -22,14 +22,16 @@ final class StoreWriter {
     private static final int MAX_POINT_DELETED_ROW_COUNT = 128;
 
     private static final int MAX_POINT_DELETED_BYTES = 256 << 10;
-    private static final long DISK_FULL_RETRY_INTERVAL_MS = 250;
+    private static final long RETRY_INTERVAL_MS = 250;
+    private static final int MAX_UNLINK_ATTEMPT_COUNT = 20;
     private static final String INGESTION_LINK = "ingestion.link";
 
     private final StateDatabase database;
     private final StoreThreads threads;
     private final Flusher flusher;
     private final DeletedRanges deletedRanges;
-    private final BooleanSupplier compactionBehind;
+    private final BackgroundMonitor monitor;
+    private final BackgroundErrors errors;
     private final IngestExternalFileOptions ingestionOptions;
     private final ByteBuffer emptyBuffer = ByteBuffer.allocateDirect(0);
     /** The writes of the open batch that the database does not have. */
@@ -40,12 +42,13 @@ final class StoreWriter {
             StoreThreads threads,
             Flusher flusher,
             DeletedRanges deletedRanges,
-            BooleanSupplier compactionBehind) {
+            BackgroundMonitor monitor, BackgroundErrors errors) {
+        this.errors = errors;
         this.database = database;
         this.threads = threads;
         this.flusher = flusher;
         this.deletedRanges = deletedRanges;
-        this.compactionBehind = compactionBehind;
+        this.monitor = monitor;
         ingestionOptions = database.instance
                 .registerResource(new IngestExternalFileOptions())
                 .setMoveFiles(true)
@@ -67,6 +70,7 @@ final class StoreWriter {
     void commitStagedWrites() throws RocksDBException, IOException {
         writeBatch(stagedWrites);
         stagedWrites = new ArrayList<>();
+        unlinkCorruptFiles();
     }
 
     /** Returns what a RocksDB snapshot that is taken now needs on top, to show {@code range} as the logic saw it. */
@@ -75,6 +79,16 @@ final class StoreWriter {
         deletedRanges.listOverlapping(range).forEach(overlay::deleteRange);
         stagedWrites.forEach(overlay::apply);
         return overlay;
+    }
+
+    /** Compaction cannot remove a damaged file, and the next write to its range would prevent unlinking it. */
+    private void unlinkCorruptFiles() throws RocksDBException {
+        for (int attempt = 0; attempt < MAX_UNLINK_ATTEMPT_COUNT && errors.listCorruptRanges().stream().anyMatch(deletedRanges::scheduleUnlink); attempt++) {
+            // RocksDB skips a file while a compaction is trying to read it.
+            threads.sleep(attempt == 0 ? 0 : RETRY_INTERVAL_MS);
+            flusher.flushAndWait();
+            deletedRanges.unlinkFiles(flusher.getDurableSequence());
+        }
     }
 
     /** Writes atomically. */
@@ -90,16 +104,17 @@ final class StoreWriter {
         }
         // The sort is stable, so the latest write of a key comes first. Sorted keys also enter the memtable faster.
         Collections.sort(points);
-        while (compactionBehind.getAsBoolean()) {
+        while (monitor.isCompactionBehind()) {
             flusher.waitBriefly();
         }
         flusher.awaitMemtableSpace();
-        try (WriteBatch batch = new WriteBatch()) {
+        try (WriteBatch batch = new WriteBatch(points.stream().mapToInt(point -> point.getByteCount() + Long.BYTES).sum())) {
             for (KeyRange range : ranges.mergeRanges(entry -> true)) {
                 addRangeDeletion(batch, range);
             }
             addPoints(batch, points);
             deletedRanges.addRecordIfChanged(batch);
+            monitor.recordWrite(batch.getDataSize());
             retryWhileDiskIsFull(() -> database.rocks.write(database.writeOptions, batch));
         }
     }
@@ -224,7 +239,7 @@ final class StoreWriter {
                     throw e;
                 }
             }
-            threads.sleep(DISK_FULL_RETRY_INTERVAL_MS);
+            threads.sleep(RETRY_INTERVAL_MS);
             flusher.poll();
         }
     }

@@ -13,6 +13,10 @@ sealed interface Write permits Write.Point, Write.RangeDeletion, Ingestion {
     /** Its order and equality are those of its key, so it is its own hash map key. A deletion has no value. */
     @SuppressWarnings("ArrayRecordComponent")
     record Point(long index, byte[] key, byte @Nullable [] value) implements Write, Comparable<Point> {
+        int getByteCount() {
+            return key.length + (value == null ? 0 : value.length);
+        }
+
         @Override
         public int compareTo(Point other) {
             return Arrays.compareUnsigned(key, other.key);

@@ -56,7 +56,7 @@ final class BackgroundWorkTest {
 
         public static void main(String[] arguments) throws IOException {
             Path directory = Path.of(arguments[0]);
-            RocksStateStore store = new RocksStateStore(directory, new StateStoreOptions(1L << 30, true), task -> {});
+            RocksStateStore store = SmallStores.open(directory.getParent(), task -> {});
             for (int fileNumber = 1; fileNumber < 100; fileNumber++) {
                 Files.createSymbolicLink(directory.resolve("%06d.sst".formatted(fileNumber)), Path.of("/dev/full"));
             }

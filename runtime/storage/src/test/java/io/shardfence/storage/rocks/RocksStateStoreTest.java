@@ -1,19 +1,29 @@
 package io.shardfence.storage.rocks;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.shardfence.storage.StorageException;
-import io.shardfence.storage.TaskQueue;
-import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import org.rocksdb.CompactionStyle;
+import java.util.Comparator;
+import java.io.File;
 import java.nio.file.Files;
+import org.rocksdb.FlushOptions;
+import java.io.IOException;
+import io.shardfence.protocol.env.KeyRange;
+import java.util.List;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.Random;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import io.shardfence.storage.StorageException;
+import io.shardfence.protocol.env.StoreSnapshot;
 import org.junit.jupiter.api.io.TempDir;
-
+import org.junit.jupiter.api.Test;
+import org.rocksdb.WriteOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 class RocksStateStoreTest {
     private static final byte[] KEY = {1};
-
-    private final TaskQueue tasks = new TaskQueue();
+    private static final int ROW_COUNT = 8_000;
 
     @TempDir
     private Path directory;
@@ -21,12 +31,185 @@ class RocksStateStoreTest {
     @Test
     void failedFlushFailsTheLogicInsteadOfCompleting() throws IOException {
         Path stateDirectory = directory.resolve("state");
-        try (RocksStateStore store = SmallStores.open(directory, tasks)) {
-            store.put(KEY, KEY);
+        try (StoreDriver driver = openStore()) {
+            driver.store.put(KEY, KEY);
             Files.move(stateDirectory, directory.resolve("moved"));
-            assertThatThrownBy(() -> tasks.waitForCallback(store::flush))
-                    .isInstanceOf(StorageException.class)
-                    .hasMessageContaining(stateDirectory.toString());
+            assertThatThrownBy(driver::flush).isInstanceOf(StorageException.class).hasMessageContaining(stateDirectory.toString());
         }
+    }
+
+    @Test
+    void flushThatFindsNoSpaceStallsWritesAndCompletesOnceThereIs() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            List<Path> links = new ArrayList<>();
+            for (int fileNumber = 1; fileNumber < 500; fileNumber++) {
+                links.add(Files.createSymbolicLink(directory.resolve("state/%06d.sst".formatted(fileNumber)), Path.of("/dev/full")));
+            }
+            int rowCount = 0;
+            for (; !driver.store.isCongested(); rowCount++) {
+                driver.store.put(StoreDriver.createKey(0, rowCount), new byte[100_000]);
+                driver.store.commit();
+                driver.pollUntil(() -> !driver.store.isWriteStalled() || driver.store.isCongested());
+            }
+            driver.pollUntil(driver.store::isDiskNearlyFull);
+            assertThat(driver.readValue(StoreDriver.createKey(0, 0))).hasSize(100_000);
+
+            for (Path link : links) {
+                Files.deleteIfExists(link);
+            }
+            driver.flush();
+            driver.close();
+
+            try (StoreDriver restarted = openStore()) {
+                assertThat(restarted.countRows(StoreDriver.createRange(0, 0, rowCount))).isEqualTo(rowCount);
+            }
+        }
+    }
+
+    @Test
+    void corruptTableFileIsAnErrorNotAMissingRow() throws IOException {
+        KeyRange damagedRows = writeCorruptTable();
+        try (StoreDriver driver = openStore()) {
+            assertThatThrownBy(() -> driver.store.get(damagedRows.start())).isInstanceOf(StorageException.class).hasMessageContainingAll("checksum", "move it aside");
+            assertThatThrownBy(() -> driver.readValue(damagedRows.start())).isInstanceOf(StorageException.class).hasMessageContaining("checksum");
+        }
+    }
+
+    @Test
+    void corruptionListenerGetsTheRangeAndDeletingItRemovesTheDamage() throws IOException {
+        KeyRange damagedRows = writeCorruptTable();
+        try (StoreDriver driver = openStore()) {
+            KeyRange reported = driver.waitForResult(listener -> {
+                driver.store.setCorruptionListener(listener);
+                driver.store.read(List.of(damagedRows.start()), values -> {
+                    throw new AssertionError("a damaged row was read");
+                });
+            });
+            assertThat(reported).isEqualTo(damagedRows);
+
+            driver.deleteRange(new KeyRange(StoreDriver.createPrefix(1), StoreDriver.createPrefix(2)));
+            driver.store.commit();
+            driver.loadRows(1, 10);
+
+            driver.pollUntil(() -> driver.sumTableBytes() < 100_000);
+            assertThat(driver.countRows(damagedRows)).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void compactionThatMeetsCorruptionReportsItAndWritesContinue() throws IOException {
+        KeyRange damagedRows = writeCorruptTable();
+        try (StoreDriver driver = openStore()) {
+            List<KeyRange> reported = new ArrayList<>();
+            driver.store.setCorruptionListener(reported::add);
+            driver.loadRows(1, ROW_COUNT);
+
+            driver.tasks.waitUntil(() -> !reported.isEmpty());
+
+            assertThat(reported).containsOnly(damagedRows);
+            driver.loadRows(2, 10);
+        }
+    }
+
+    @Test
+    void missingTableFileIsRefusedAtOpen() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(0, 10);
+        }
+        Files.delete(StoreDriver.listTableFiles(directory).get(0).toPath());
+
+        assertThatThrownBy(this::openStore).isInstanceOf(StorageException.class).hasMessageContainingAll(".sst", "move it aside");
+    }
+
+    @Test
+    void ingestedTableIsLinkedAndStaysWhenSnapshotsAreReleased() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(0, 500);
+            KeyRange rows = StoreDriver.createRange(0, 0, 500);
+            long tableId = driver.exportRows(rows, 1).table().getId();
+            try (StoreSnapshot unused = driver.store.openSnapshot(rows)) {
+                driver.store.ingestTable(tableId);
+                driver.loadRows(0, 500);
+            }
+            // Waits for a later compaction.
+            driver.deleteRange(rows);
+            driver.flush();
+            driver.pollUntil(() -> driver.sumTableBytes() < 600_000);
+
+            assertThat(Files.getAttribute(driver.store.getTableFiles().getPath(tableId), "unix:nlink")).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void repetitiveJsonIsCompressed() {
+        try (StoreDriver driver = openStore()) {
+            Random random = new Random(1);
+            long byteCount = 0;
+            for (int row = 0; row < 1_000; row++) {
+                byte[] value = JsonRows.createPayment(random, row);
+                driver.putRow(StoreDriver.createKey(0, row), value);
+                byteCount += value.length;
+            }
+            driver.flush();
+
+            assertThat(driver.sumTableBytes()).isBetween(1L, (long) (0.4 * byteCount));
+        }
+    }
+
+    @Test
+    void directoryWithUniversalCompactionOpensWholeAndReclaims() throws RocksDBException {
+        writeReleasedDirectory((byte) 0);
+        try (StoreDriver driver = openStore()) {
+            assertThat(driver.countRows(new KeyRange(new byte[0], new byte[] {3}))).isEqualTo(ROW_COUNT);
+
+            driver.deleteRange(StoreDriver.createRange(0, 1, ROW_COUNT));
+            driver.flush();
+
+            driver.pollUntil(() -> driver.sumTableBytes() < 100_000);
+            assertThat(driver.readValue(StoreDriver.createKey(0, 0))).isEqualTo(StoreDriver.createValue(0));
+        }
+    }
+
+    @Test
+    void releasedDirectoryThatWasFlushedBetweenCheckpointsIsRefused() throws RocksDBException {
+        writeReleasedDirectory((byte) 1);
+
+        assertThatThrownBy(this::openStore).isInstanceOf(StorageException.class).hasMessageContaining("flushed between two checkpoints");
+    }
+
+    /** Uses the options of release 0.2.0, and leaves sorted runs in level 0 and in the last level. */
+    private void writeReleasedDirectory(byte marker) throws RocksDBException {
+        try (RocksInstance instance = new RocksInstance(directory.resolve("state"))) {
+            instance.getOptions().setCompactionStyle(CompactionStyle.UNIVERSAL).setLevel0FileNumCompactionTrigger(10);
+            RocksDB database = instance.openDatabase();
+            WriteOptions options = instance.registerResource(new WriteOptions()).setDisableWAL(true);
+            for (int run = 0; run < 4; run++) {
+                for (int row = run; row < ROW_COUNT; row += 4) {
+                    database.put(options, StoreDriver.createKey(0, row), StoreDriver.createValue(row));
+                }
+                database.put(options, new byte[0], new byte[] {marker});
+                database.flush(instance.registerResource(new FlushOptions()));
+                if (run == 1) {
+                    database.compactRange();
+                }
+            }
+        }
+    }
+
+    /** Leaves one file in the last level, and returns its range. Its first block is damaged. */
+    private KeyRange writeCorruptTable() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.ingestRows(1, 0, 500);
+            driver.flush();
+        }
+        File table = Collections.max(StoreDriver.listTableFiles(directory), Comparator.comparing(File::length));
+        byte[] bytes = Files.readAllBytes(table.toPath());
+        bytes[500] ^= 1;
+        Files.write(table.toPath(), bytes);
+        return KeyRange.createClosed(StoreDriver.createKey(1, 0), StoreDriver.createKey(1, 499));
+    }
+
+    private StoreDriver openStore() {
+        return new StoreDriver(directory, SmallStores::open);
     }
 }

@@ -19,7 +19,7 @@ public final class SmallStores {
     }
 
     static RocksStateStore open(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
-        DiskSpace diskSpace = new DiskSpace() {
+        StoreDisk disk = new StoreDisk() {
             @Override
             public long getCapacityBytes() {
                 return CAPACITY_BYTES;
@@ -29,12 +29,18 @@ public final class SmallStores {
             public long getFreeBytes() {
                 return freeBytes.getAsLong();
             }
+
+            /** Some tests link table files to /dev/full, which cannot be opened for direct writes. */
+            @Override
+            public boolean supportsDirectWrites() {
+                return false;
+            }
         };
         return new RocksStateStore(
                 dataDirectory.resolve("state"),
                 new StateStoreOptions(MEMORY_BUDGET_BYTES, true),
                 logicExecutor,
-                diskSpace,
+                disk,
                 RECLAIM_INTERVAL_MS);
     }
 }

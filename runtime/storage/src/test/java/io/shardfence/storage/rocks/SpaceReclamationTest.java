@@ -1,0 +1,150 @@
+package io.shardfence.storage.rocks;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.File;
+import io.shardfence.protocol.env.KeyRange;
+import java.util.List;
+import java.nio.file.Path;
+import io.shardfence.protocol.env.StorePage;
+import io.shardfence.protocol.env.StoreSnapshot;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class SpaceReclamationTest {
+    private static final int ROW_COUNT = 12_000;
+    private static final long ROW_BYTES = 1_000;
+    /** With keys and indexes. */
+    private static final long LOADED_BYTES = ROW_COUNT * (ROW_BYTES + 40);
+
+    private static final KeyRange ALL_ROWS = StoreDriver.createRange(0, 0, ROW_COUNT);
+    private static final KeyRange CHUNK = StoreDriver.createRange(0, 4_100, 7_100);
+    private static final int CHUNK_ROW_COUNT = 3_000;
+
+    @TempDir
+    private Path directory;
+
+    private StoreDriver driver;
+
+    @BeforeEach
+    void loadRows() {
+        driver = new StoreDriver(directory, SmallStores::open);
+        for (int row = 0; row < ROW_COUNT; row += 1_000) {
+            driver.ingestRows(0, row, row + 1_000);
+        }
+        driver.flush();
+    }
+
+    @AfterEach
+    void closeStore() {
+        driver.close();
+    }
+
+    @Test
+    void chunkWithinALargerRangeComesBackWithoutAFlush() {
+        driver.deleteRange(CHUNK);
+        driver.store.commit();
+
+        waitForReclaimedRows(CHUNK_ROW_COUNT);
+
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(ROW_COUNT - CHUNK_ROW_COUNT);
+    }
+
+    @Test
+    void manyTinyRangesComeBack() {
+        for (int row = 0; row < ROW_COUNT; row += 20) {
+            driver.deleteRange(StoreDriver.createRange(0, row, row + 10));
+        }
+        driver.store.commit();
+
+        waitForReclaimedRows(ROW_COUNT / 2);
+
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(ROW_COUNT / 2);
+    }
+
+    @Test
+    void olderSnapshotKeepsItsRowsWhileOtherRangesAreUnlinked() {
+        try (StoreSnapshot snapshot = driver.store.openSnapshot(CHUNK)) {
+            driver.deleteRange(CHUNK);
+            driver.store.commit();
+            driver.deleteRange(StoreDriver.createRange(0, 0, 4_000));
+            driver.store.commit();
+            waitForReclaimedRows(2_000);
+
+            StorePage page = driver.waitForResult(onPage -> snapshot.readPage(List.of(CHUNK), ROW_COUNT, Integer.MAX_VALUE, onPage));
+            assertThat(page.keys()).hasSize(CHUNK_ROW_COUNT);
+        }
+        waitForReclaimedRows(4_000 + CHUNK_ROW_COUNT);
+    }
+
+    @Test
+    void deletionThatASnapshotDelayedComesBackAfterACrash() {
+        driver.store.openSnapshot(ALL_ROWS);
+        driver.deleteRange(CHUNK);
+        driver.flush();
+        assertThat(driver.sumTableBytes()).isGreaterThan(ROW_COUNT * ROW_BYTES);
+
+        restart();
+
+        waitForReclaimedRows(CHUNK_ROW_COUNT);
+    }
+
+    @Test
+    void laterWritesAndIngestionsInADeletedRangeSurvive() {
+        long tableId = driver.exportRows(StoreDriver.createRange(0, 1_000, 2_000), 0).table().getId();
+        StoreSnapshot snapshot = driver.store.openSnapshot(ALL_ROWS);
+        driver.deleteRange(ALL_ROWS);
+        driver.store.ingestTable(tableId);
+        driver.store.put(StoreDriver.createKey(0, 9_000), StoreDriver.createValue(9_000));
+        // Pushes the later writes out of level 0, where nothing is unlinked.
+        driver.loadRows(1, 8_000);
+        driver.deleteRange(StoreDriver.createRange(1, 0, 8_000));
+        driver.flush();
+        restart();
+        snapshot.close();
+
+        waitForReclaimedRows(ROW_COUNT - 1_001);
+
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(1_001);
+    }
+
+    @Test
+    void uncommittedDeletionUnlinksNothing() {
+        driver.deleteRange(StoreDriver.createRange(0, 0, 4_000));
+        driver.store.commit();
+        driver.deleteRange(CHUNK);
+        driver.store.openSnapshot(new KeyRange(new byte[0], new byte[0])).close();
+        waitForReclaimedRows(4_000);
+
+        restart();
+
+        assertThat(driver.countRows(CHUNK)).isEqualTo(CHUNK_ROW_COUNT);
+    }
+
+    @Test
+    void nearlyFullDiskRecoversAfterPointDeletions() {
+        driver.close();
+        long otherBytes = SmallStores.CAPACITY_BYTES - ROW_COUNT * ROW_BYTES - (2 << 20);
+        driver = new StoreDriver(directory, (path, executor) -> SmallStores.open(path, executor, () -> SmallStores.CAPACITY_BYTES - otherBytes
+                - StoreDriver.listTableFiles(path).stream().mapToLong(File::length).sum()));
+        assertThat(driver.store.isDiskNearlyFull()).isTrue();
+        assertThat(driver.store.isCongested()).isFalse();
+
+        for (int row = 0; row < ROW_COUNT; row += 3) {
+            driver.store.delete(StoreDriver.createKey(0, row));
+        }
+        driver.store.commit();
+
+        waitForReclaimedRows(ROW_COUNT / 3);
+        driver.pollUntil(() -> !driver.store.isDiskNearlyFull());
+    }
+
+    private void restart() {
+        driver.close();
+        driver = new StoreDriver(directory, SmallStores::open);
+    }
+
+    private void waitForReclaimedRows(long rowCount) {
+        driver.pollUntil(() -> driver.sumTableBytes() <= LOADED_BYTES - 0.9 * rowCount * ROW_BYTES);
+    }
+}
