@@ -42,6 +42,7 @@ final class ClusterFileEdits {
                 node.httpPort(),
                 node.respPort(),
                 node.zone(),
-                node.dataDirectory(), node.storageMemoryMib());
+                node.dataDirectory(),
+                node.storageMemoryMib());
     }
 }

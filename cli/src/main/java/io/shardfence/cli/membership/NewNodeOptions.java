@@ -53,7 +53,8 @@ final class NewNodeOptions {
                 Objects.requireNonNullElse(httpPort, defaults.httpPort()),
                 Objects.requireNonNullElse(respPort, defaults.respPort()),
                 Objects.requireNonNullElse(zone, defaults.zone()),
-                Objects.requireNonNullElse(dataDirectory, defaults.dataDirectory()), defaults.storageMemoryMib());
+                Objects.requireNonNullElse(dataDirectory, defaults.dataDirectory()),
+                defaults.storageMemoryMib());
     }
 
     private NodeEntry createDefaults(ClusterFile file, String name, NodeEntry.Role role, @Nullable NodeEntry replaced) {
@@ -73,7 +74,8 @@ final class NewNodeOptions {
                 ports.get(1),
                 role == NodeEntry.Role.SERVER ? ports.get(2) : 0,
                 zone == null ? chooseZone(file, address, replaced) : zone,
-                Path.of(peer.dataDirectory()).resolveSibling(name).toString(), (replaced == null ? peer : replaced).storageMemoryMib());
+                Path.of(peer.dataDirectory()).resolveSibling(name).toString(),
+                (replaced == null ? peer : replaced).storageMemoryMib());
     }
 
     /** A node without a zone would count as a zone of its own, and so could share a real one with another replica. */

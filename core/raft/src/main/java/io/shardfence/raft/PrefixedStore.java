@@ -108,7 +108,9 @@ final class PrefixedStore implements KeyValueStore {
                     maxRowCount,
                     maxBytes,
                     page -> onPage.accept(new StorePage(
-                            page.keys().stream().map(PrefixedStore.this::removePrefix).toList(),
+                            page.keys().stream()
+                                    .map(PrefixedStore.this::removePrefix)
+                                    .toList(),
                             page.values(),
                             convertNextKey(page.nextKey()))));
         }

@@ -127,6 +127,11 @@ final class SnapshotReceiver {
             abandonTransfer();
         } else if (phase == Phase.REQUESTING && reply.hasState()) {
             onOffer(reply);
+        } else if (snapshot != null
+                && reply.hasState()
+                && reply.getState().getIndex() != group.applier.getAppliedIndex()) {
+            // A delayed request has made a source that forgot the transfer take another snapshot under its id.
+            abandonTransfer();
         } else if (snapshot != null) {
             snapshot.onTables(reply.getTablesList());
         }

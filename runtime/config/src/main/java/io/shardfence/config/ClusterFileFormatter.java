@@ -51,7 +51,9 @@ final class ClusterFileFormatter {
                 + ", http_port: " + node.httpPort()
                 + (node.respPort() == 0 ? "" : ", resp_port: " + node.respPort())
                 + ", data_directory: " + formatScalar(node.dataDirectory())
- + (node.storageMemoryMib() == NodeEntry.DEFAULT_STORAGE_MEMORY_MIB ? "" : ", storage_memory_mib: " + node.storageMemoryMib());
+                + (node.storageMemoryMib() == NodeEntry.DEFAULT_STORAGE_MEMORY_MIB
+                        ? ""
+                        : ", storage_memory_mib: " + node.storageMemoryMib());
     }
 
     private static String formatShard(int id, InitialShard shard) {

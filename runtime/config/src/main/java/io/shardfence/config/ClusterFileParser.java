@@ -38,7 +38,8 @@ final class ClusterFileParser {
             "peer_port",
             "http_port",
             "resp_port",
-            "data_directory", "storage_memory_mib");
+            "data_directory",
+            "storage_memory_mib");
     private static final List<String> SHARD_KEYS = List.of("id", "weight", "replicas");
 
     private ClusterFileParser() {}
@@ -147,7 +148,10 @@ final class ClusterFileParser {
                 hasRespPort ? value.getField("resp_port").getInt(1, NodeEntry.MAX_PORT) : 0,
                 value.hasField("zone") ? value.getField("zone").getText() : "",
                 value.getField("data_directory").getText(),
- value.hasField("storage_memory_mib") ? value.getField("storage_memory_mib").getInt(NodeEntry.MIN_STORAGE_MEMORY_MIB, NodeEntry.MAX_STORAGE_MEMORY_MIB) : NodeEntry.DEFAULT_STORAGE_MEMORY_MIB);
+                value.hasField("storage_memory_mib")
+                        ? value.getField("storage_memory_mib")
+                                .getInt(NodeEntry.MIN_STORAGE_MEMORY_MIB, NodeEntry.MAX_STORAGE_MEMORY_MIB)
+                        : NodeEntry.DEFAULT_STORAGE_MEMORY_MIB);
     }
 
     private static List<InitialShard> readShards(YamlValue list, NodeIndex index) {

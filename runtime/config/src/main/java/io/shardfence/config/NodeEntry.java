@@ -25,7 +25,8 @@ public record NodeEntry(
         int httpPort,
         int respPort,
         String zone,
-        String dataDirectory, int storageMemoryMib) {
+        String dataDirectory,
+        int storageMemoryMib) {
     static final int MAX_PORT = 65_535;
 
     /** Safe for many nodes on one machine. The page cache serves what the block cache misses. */
@@ -54,8 +55,29 @@ public record NodeEntry(
     }
 
     /** Creates a node with the default memory budget. */
-    public NodeEntry(int id, String name, Role role, String host, String listenHost, int peerPort, int httpPort, int respPort, String zone, String dataDirectory) {
-        this(id, name, role, host, listenHost, peerPort, httpPort, respPort, zone, dataDirectory, DEFAULT_STORAGE_MEMORY_MIB);
+    public NodeEntry(
+            int id,
+            String name,
+            Role role,
+            String host,
+            String listenHost,
+            int peerPort,
+            int httpPort,
+            int respPort,
+            String zone,
+            String dataDirectory) {
+        this(
+                id,
+                name,
+                role,
+                host,
+                listenHost,
+                peerPort,
+                httpPort,
+                respPort,
+                zone,
+                dataDirectory,
+                DEFAULT_STORAGE_MEMORY_MIB);
     }
 
     public NodeInfo toNodeInfo() {

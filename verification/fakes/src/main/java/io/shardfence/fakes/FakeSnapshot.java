@@ -1,9 +1,9 @@
 package io.shardfence.fakes;
 
-import io.shardfence.protocol.env.StoreReader;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StorePage;
+import io.shardfence.protocol.env.StoreReader;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import java.util.ArrayList;

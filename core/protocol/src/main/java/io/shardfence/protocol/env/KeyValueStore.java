@@ -1,6 +1,5 @@
 package io.shardfence.protocol.env;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

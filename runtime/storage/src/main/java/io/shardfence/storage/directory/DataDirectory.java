@@ -63,7 +63,8 @@ public final class DataDirectory implements AutoCloseable {
                         path,
                         lockChannel,
                         loadIdentity(path, file, node),
-                        new StateStoreOptions((long) node.storageMemoryMib() << 20, node.role() == NodeEntry.Role.SERVER));
+                        new StateStoreOptions(
+                                (long) node.storageMemoryMib() << 20, node.role() == NodeEntry.Role.SERVER));
             } catch (RuntimeException | IOException e) {
                 lockChannel.close();
                 throw e;

@@ -1,16 +1,16 @@
 package io.shardfence.storage.rocks;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Map;
 import io.shardfence.protocol.env.KeyRange;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactionJobInfo;
@@ -78,7 +78,11 @@ final class BackgroundErrors {
         if (corruptFiles.isEmpty()) {
             return List.of();
         }
-        corruptFiles.keySet().retainAll(database.get().getLiveFilesMetaData().stream().map(LiveFileMetaData::fileName).collect(Collectors.toSet()));
+        corruptFiles
+                .keySet()
+                .retainAll(database.get().getLiveFilesMetaData().stream()
+                        .map(LiveFileMetaData::fileName)
+                        .collect(Collectors.toSet()));
         return List.copyOf(corruptFiles.values());
     }
 

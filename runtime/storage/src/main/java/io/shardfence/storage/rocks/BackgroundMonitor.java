@@ -1,9 +1,9 @@
 package io.shardfence.storage.rocks;
 
-import org.rocksdb.MutableColumnFamilyOptions;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
 import io.shardfence.protocol.env.DiskUsage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -113,18 +113,27 @@ final class BackgroundMonitor {
         int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
         // The finished output of running compactions, and files that wait to be unlinked.
         long transientBytes = Math.max(0, database.fileManager.getTotalSize() - liveBytes);
-        upperLevelBytes = Math.max(0, liveBytes - (long) Double.parseDouble(rocks.getMapProperty("rocksdb.cfstats").getOrDefault(LAST_LEVEL_BYTES_KEY, "0")));
+        upperLevelBytes = Math.max(
+                0,
+                liveBytes
+                        - (long) Double.parseDouble(
+                                rocks.getMapProperty("rocksdb.cfstats").getOrDefault(LAST_LEVEL_BYTES_KEY, "0")));
         long freeBytes = disk.getFreeBytes();
         long reserveBytes = database.sizes.getReserveBytes(liveBytes);
         usage = new DiskUsage(disk.getCapacityBytes(), freeBytes, liveBytes, debtBytes, reserveBytes);
         setDiskNearlyFull(errors.isDiskFull() || freeBytes + Math.min(transientBytes, reserveBytes / 2) < reserveBytes);
         long spareBytes = freeBytes + transientBytes + upperLevelBytes - reserveBytes;
         adaptLevelMultiplier(liveBytes - upperLevelBytes, spareBytes);
-        // Compaction cannot catch up on a full disk or past a damaged file, and the writer may hold the deletions that help.
-        compactionBehind = !errors.isDiskFull() && errors.listCorruptRanges().isEmpty()
+        // Compaction cannot catch up on a full disk or past a damaged file, and the writer may hold the deletions that
+        // help.
+        compactionBehind = !errors.isDiskFull()
+                && errors.listCorruptRanges().isEmpty()
                 && (level0FileCount >= STALLING_LEVEL0_FILE_COUNT
                         || debtBytes > (upperLevelBytes > MAX_SPARE_SHARE * spareBytes ? 0 : MAX_DEBT_BYTES));
-        boolean unpaced = compactionBehind || level0FileCount >= UNPACED_LEVEL0_FILE_COUNT || isSpaceLow() || upperLevelBytes > UNPACED_SPARE_SHARE * spareBytes;
+        boolean unpaced = compactionBehind
+                || level0FileCount >= UNPACED_LEVEL0_FILE_COUNT
+                || isSpaceLow()
+                || upperLevelBytes > UNPACED_SPARE_SHARE * spareBytes;
         database.rateLimiter.setBytesPerSecond(unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes));
         paceUnlinks(transientBytes);
         threads.monitor.schedule(
@@ -145,7 +154,8 @@ final class BackgroundMonitor {
         levelMultiplier = multiplier;
         try {
             // The typed setter throws on every value.
-            database.rocks.setOptions(MutableColumnFamilyOptions.parse("max_bytes_for_level_multiplier=" + multiplier).build());
+            database.rocks.setOptions(MutableColumnFamilyOptions.parse("max_bytes_for_level_multiplier=" + multiplier)
+                    .build());
         } catch (RocksDBException e) {
             // The option applies before RocksDB saves it to a file, which nothing reads.
             LOG.warn("cannot save the options of {}: {}", database.directory, e.getMessage());
@@ -155,14 +165,18 @@ final class BackgroundMonitor {
     private void sampleWriteRate() {
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sampleTimeNs);
         if (elapsedMs >= SAMPLE_INTERVAL_MS) {
-            writeBytesPerSecond = Math.max(writtenByteCount.getAndSet(0) * 1000 / elapsedMs, writeBytesPerSecond * 9 / 10);
+            writeBytesPerSecond =
+                    Math.max(writtenByteCount.getAndSet(0) * 1000 / elapsedMs, writeBytesPerSecond * 9 / 10);
             sampleTimeNs = System.nanoTime();
         }
     }
 
     private long computePacedRate(long debtBytes) throws RocksDBException {
         long memtableBytes = database.rocks.getLongProperty("rocksdb.cur-size-all-mem-tables");
-        long neededRate = MIN_BYTES_PER_SECOND + WRITE_RATE_MULTIPLIER * writeBytesPerSecond + debtBytes / DEBT_DEADLINE_S + memtableBytes / FLUSH_DEADLINE_S;
+        long neededRate = MIN_BYTES_PER_SECOND
+                + WRITE_RATE_MULTIPLIER * writeBytesPerSecond
+                + debtBytes / DEBT_DEADLINE_S
+                + memtableBytes / FLUSH_DEADLINE_S;
         return Math.max(requestedBytesPerSecond, Math.max(neededRate, reclaiming ? RECLAIMING_BYTES_PER_SECOND : 0));
     }
 

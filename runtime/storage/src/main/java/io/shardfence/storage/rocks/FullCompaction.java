@@ -7,8 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyMetaData;
-import org.rocksdb.LevelMetaData;
 import org.rocksdb.SstFileMetaData;
 
 /**
@@ -51,13 +49,18 @@ final class FullCompaction {
 
     private void startIfDue() {
         long deletionCount = pointDeletionCount.getAsLong();
-        boolean due = monitor.getUpperLevelBytes() >= monitor.getUsage().reserveBytes() / 8 || deletionCount != compactedDeletionCount;
+        boolean due = monitor.getUpperLevelBytes() >= monitor.getUsage().reserveBytes() / 8
+                || deletionCount != compactedDeletionCount;
         if (!due) {
             return;
         }
         compactedDeletionCount = deletionCount;
         startTimeNs = System.nanoTime();
-        List<SstFileMetaData> files = database.rocks.getColumnFamilyMetaData().levels().get(StateDatabase.LAST_LEVEL).files();
+        List<SstFileMetaData> files = database.rocks
+                .getColumnFamilyMetaData()
+                .levels()
+                .get(StateDatabase.LAST_LEVEL)
+                .files();
         int step = Math.min(MAX_FILES_PER_SLICE, 1 + files.size() / MIN_SLICE_COUNT);
         byte[] start = {0};
         for (int index = step; index < files.size(); index += step) {

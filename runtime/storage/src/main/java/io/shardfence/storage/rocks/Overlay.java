@@ -1,6 +1,5 @@
 package io.shardfence.storage.rocks;
 
-import java.util.concurrent.TimeUnit;
 import io.shardfence.protocol.env.KeyRange;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,9 @@ final class Overlay {
 
     /** Returns how long the oldest committed batch has waited, or 0 if there is none. */
     long getOldestBatchAgeMs() {
-        return getCommittedBatchCount() == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batches.getLast().commitTimeNs);
+        return getCommittedBatchCount() == 0
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - batches.getLast().commitTimeNs);
     }
 
     KeyLookup lookUp(byte[] key) {

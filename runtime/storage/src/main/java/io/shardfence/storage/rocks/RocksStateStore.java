@@ -47,11 +47,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     RocksStateStore(
-            Path directory,
-            StateStoreOptions options,
-            Executor logicExecutor,
-            StoreDisk disk,
-            long reclaimIntervalMs) {
+            Path directory, StateStoreOptions options, Executor logicExecutor, StoreDisk disk, long reclaimIntervalMs) {
         tableFiles = new DiskTableFiles(directory.resolve("tables"), logicExecutor);
         RocksInstance instance = new RocksInstance(directory, StateDatabase::createBaseOptions);
         threads = new StoreThreads(instance, logicExecutor);
@@ -62,7 +58,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             database = new StateDatabase(
                     directory,
                     sizes,
-                    options.partitionsTables(), disk.supportsDirectWrites(),
+                    options.partitionsTables(),
+                    disk.supportsDirectWrites(),
                     instance,
                     errors.createListener(threads.monitor::submit));
             openedDatabase.complete(database.rocks);

@@ -1,18 +1,13 @@
 package io.shardfence.storage.rocks;
 
-import org.rocksdb.LiveFileMetaData;
-import java.util.Set;
-import io.shardfence.storage.StorageException;
-import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
+import io.shardfence.storage.StorageException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BlockBasedTableConfig;
@@ -24,6 +19,7 @@ import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.RateLimiter;
@@ -67,7 +63,8 @@ final class StateDatabase {
     StateDatabase(
             Path directory,
             StoreSizes sizes,
-            boolean partitionsTables, boolean directWrites,
+            boolean partitionsTables,
+            boolean directWrites,
             RocksInstance instance,
             AbstractEventListener listener) {
         this.directory = directory;

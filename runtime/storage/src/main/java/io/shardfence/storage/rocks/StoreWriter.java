@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
@@ -42,7 +41,8 @@ final class StoreWriter {
             StoreThreads threads,
             Flusher flusher,
             DeletedRanges deletedRanges,
-            BackgroundMonitor monitor, BackgroundErrors errors) {
+            BackgroundMonitor monitor,
+            BackgroundErrors errors) {
         this.errors = errors;
         this.database = database;
         this.threads = threads;
@@ -83,7 +83,10 @@ final class StoreWriter {
 
     /** Compaction cannot remove a damaged file, and the next write to its range would prevent unlinking it. */
     private void unlinkCorruptFiles() throws RocksDBException {
-        for (int attempt = 0; attempt < MAX_UNLINK_ATTEMPT_COUNT && errors.listCorruptRanges().stream().anyMatch(deletedRanges::scheduleUnlink); attempt++) {
+        for (int attempt = 0;
+                attempt < MAX_UNLINK_ATTEMPT_COUNT
+                        && errors.listCorruptRanges().stream().anyMatch(deletedRanges::scheduleUnlink);
+                attempt++) {
             // RocksDB skips a file while a compaction is trying to read it.
             threads.sleep(attempt == 0 ? 0 : RETRY_INTERVAL_MS);
             flusher.flushAndWait();
@@ -108,7 +111,9 @@ final class StoreWriter {
             flusher.waitBriefly();
         }
         flusher.awaitMemtableSpace();
-        try (WriteBatch batch = new WriteBatch(points.stream().mapToInt(point -> point.getByteCount() + Long.BYTES).sum())) {
+        try (WriteBatch batch = new WriteBatch(points.stream()
+                .mapToInt(point -> point.getByteCount() + Long.BYTES)
+                .sum())) {
             for (KeyRange range : ranges.mergeRanges(entry -> true)) {
                 addRangeDeletion(batch, range);
             }

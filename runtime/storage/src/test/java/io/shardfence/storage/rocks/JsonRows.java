@@ -1,8 +1,9 @@
 package io.shardfence.storage.rocks;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.nio.charset.StandardCharsets;
+
 /** Repetitive rows: the field names and the choices recur, and the identifiers and amounts are random. */
 final class JsonRows {
     private static final List<String> CURRENCIES = List.of("EUR", "USD", "GBP", "CHF");
@@ -19,10 +20,22 @@ final class JsonRows {
     private JsonRows() {}
 
     static byte[] createPayment(RandomGenerator random, long index) {
-        return PAYMENT.formatted(random.nextLong(), random.nextLong(), 1_800_000_000 + index, random.nextInt(100_000),
-                        CURRENCIES.get(random.nextInt(CURRENCIES.size())), STATES.get(random.nextInt(STATES.size())),
-                        random.nextInt(5_000), random.nextLong(), random.nextInt(10_000_000), random.nextInt(10_000),
-                        1 + random.nextInt(12), random.nextInt(100), createItem(random), createItem(random), createItem(random))
+        return PAYMENT.formatted(
+                        random.nextLong(),
+                        random.nextLong(),
+                        1_800_000_000 + index,
+                        random.nextInt(100_000),
+                        CURRENCIES.get(random.nextInt(CURRENCIES.size())),
+                        STATES.get(random.nextInt(STATES.size())),
+                        random.nextInt(5_000),
+                        random.nextLong(),
+                        random.nextInt(10_000_000),
+                        random.nextInt(10_000),
+                        1 + random.nextInt(12),
+                        random.nextInt(100),
+                        createItem(random),
+                        createItem(random),
+                        createItem(random))
                 .getBytes(StandardCharsets.UTF_8);
     }
 

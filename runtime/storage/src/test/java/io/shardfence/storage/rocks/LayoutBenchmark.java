@@ -1,28 +1,29 @@
 package io.shardfence.storage.rocks;
 
-import java.util.stream.LongStream;
-import org.rocksdb.AbstractEventListener;
+import io.shardfence.protocol.env.KeyRange;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
-import java.nio.file.Files;
 import org.rocksdb.FlushOptions;
-import java.util.stream.IntStream;
-import io.shardfence.protocol.env.KeyRange;
-import java.util.List;
-import java.util.Objects;
 import org.rocksdb.Options;
-import java.nio.file.Path;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import java.util.SplittableRandom;
 import org.rocksdb.WriteOptions;
+
 /**
  * Compares where replicas live, with the store's options and one memory budget. Arguments: a layout ({@code shared},
  * {@code unpartitioned}, {@code families} or {@code databases}), an empty directory, and {@code large} or {@code small}.
@@ -48,15 +49,26 @@ final class LayoutBenchmark {
         Path directory = Files.createDirectories(Path.of(arguments[1], "template"));
         StoreSizes sizes = new StoreSizes(256 << 20, 1L << 40);
         RocksInstance instance = new RocksInstance(directory, StateDatabase::createBaseOptions);
-        StateDatabase template = new StateDatabase(directory, sizes, !arguments[0].equals("unpartitioned"), true, instance, new AbstractEventListener(new AbstractEventListener.EnabledEventCallback[0]) {});
+        StateDatabase template = new StateDatabase(
+                directory,
+                sizes,
+                !arguments[0].equals("unpartitioned"),
+                true,
+                instance,
+                new AbstractEventListener(new AbstractEventListener.EnabledEventCallback[0]) {});
         template.rateLimiter.setBytesPerSecond(4L << 30);
         template.fileManager.setDeleteRateBytesPerSecond(0);
         boolean large = arguments[2].equals("large");
         boolean shared = List.of("shared", "unpartitioned").contains(arguments[0]);
         int replicaCount = large ? 3 : 75;
         long memtableBytes = Math.max(1 << 20, sizes.getMemtableBytes() / (shared ? 1 : replicaCount));
-        Options options = new Options(instance.getOptions()).setWriteBufferSize(memtableBytes).setMaxBytesForLevelBase(4 * memtableBytes)
-                .setMaxWriteBufferNumber(2).setLevel0SlowdownWritesTrigger(20).setLevel0StopWritesTrigger(20).setCreateMissingColumnFamilies(true);
+        Options options = new Options(instance.getOptions())
+                .setWriteBufferSize(memtableBytes)
+                .setMaxBytesForLevelBase(4 * memtableBytes)
+                .setMaxWriteBufferNumber(2)
+                .setLevel0SlowdownWritesTrigger(20)
+                .setLevel0StopWritesTrigger(20)
+                .setCreateMissingColumnFamilies(true);
         LayoutBenchmark benchmark = new LayoutBenchmark(arguments[0], Path.of(arguments[1]), replicaCount, options);
         System.out.print(arguments[0] + " " + arguments[2] + ": ");
         benchmark.open();
@@ -65,7 +77,8 @@ final class LayoutBenchmark {
         } else {
             benchmark.runSmall();
         }
-        System.out.printf("%d fds, %d MiB RSS; ", ProcessCounters.countOpenFiles(), ProcessCounters.getPeakResidentMib());
+        System.out.printf(
+                "%d fds, %d MiB RSS; ", ProcessCounters.countOpenFiles(), ProcessCounters.getPeakResidentMib());
         benchmark.close();
         ProcessCounters start = ProcessCounters.read();
         benchmark.open();
@@ -85,16 +98,22 @@ final class LayoutBenchmark {
         awaitCompaction();
         ProcessCounters start = ProcessCounters.read();
         for (long index = 0; index < 3 << 19; index++) {
-            long row = random.nextBoolean() ? StateStoreBenchmark.drawZipfRow(random, rowCount) : random.nextLong(rowCount);
+            long row = random.nextBoolean()
+                    ? StateStoreBenchmark.drawZipfRow(random, rowCount)
+                    : random.nextLong(rowCount);
             put(random.nextInt(replicaCount), StoreDriver.createKey(0, row), StoreDriver.createValue(row));
         }
         flush();
         awaitCompaction();
-        System.out.printf("overwrite %s; disk %.3f; ", start.computeIncrease(), (double) template.fileManager.getTotalSize() / (replicaCount * rowCount * 1025));
+        System.out.printf(
+                "overwrite %s; disk %.3f; ",
+                start.computeIncrease(),
+                (double) template.fileManager.getTotalSize() / (replicaCount * rowCount * 1025));
         start = ProcessCounters.read();
         for (int index = 0; index < 100_000; index++) {
             int replica = random.nextInt(replicaCount);
-            Objects.requireNonNull(getDatabase(replica).get(getFamily(replica), addPrefix(replica, StoreDriver.createKey(0, random.nextLong(rowCount)))));
+            Objects.requireNonNull(getDatabase(replica)
+                    .get(getFamily(replica), addPrefix(replica, StoreDriver.createKey(0, random.nextLong(rowCount)))));
         }
         System.out.printf("get %.1f us; ", start.computeIncrease().seconds() * 10);
         if (layout.equals("shared")) {
@@ -106,13 +125,22 @@ final class LayoutBenchmark {
 
     /** Prints the least, the median and the greatest ratio of RocksDB's estimate to the live bytes of a chunk. */
     private void printEstimates(long rowCount, int chunkRowCount) {
-        double[] ratios = LongStream.range(0, Math.min(2_000, rowCount / chunkRowCount)).mapToDouble(chunk -> {
-            KeyRange range = StoreDriver.createRange(0, chunk * chunkRowCount, (chunk + 1) * chunkRowCount);
-            try (Slice first = new Slice(addPrefix(0, range.start())); Slice end = new Slice(addPrefix(0, range.end()))) {
-                return getDatabase(0).getApproximateSizes(List.of(new Range(first, end)), SizeApproximationFlag.INCLUDE_FILES)[0] / (chunkRowCount * 1025.0);
-            }
-        }).sorted().toArray();
-        System.out.printf("est%d %.2f/%.2f/%.2f; ", chunkRowCount, ratios[0], ratios[ratios.length / 2], ratios[ratios.length - 1]);
+        double[] ratios = LongStream.range(0, Math.min(2_000, rowCount / chunkRowCount))
+                .mapToDouble(chunk -> {
+                    KeyRange range = StoreDriver.createRange(0, chunk * chunkRowCount, (chunk + 1) * chunkRowCount);
+                    try (Slice first = new Slice(addPrefix(0, range.start()));
+                            Slice end = new Slice(addPrefix(0, range.end()))) {
+                        return getDatabase(0)
+                                        .getApproximateSizes(
+                                                List.of(new Range(first, end)), SizeApproximationFlag.INCLUDE_FILES)[0]
+                                / (chunkRowCount * 1025.0);
+                    }
+                })
+                .sorted()
+                .toArray();
+        System.out.printf(
+                "est%d %.2f/%.2f/%.2f; ",
+                chunkRowCount, ratios[0], ratios[ratios.length / 2], ratios[ratios.length - 1]);
     }
 
     /** 4,000 writes a second of 100 bytes, with a flush every second, for 30 seconds' worth. */
@@ -122,11 +150,15 @@ final class LayoutBenchmark {
         for (int second = 0; second < 30; second++) {
             for (int index = 0; index < 4_000; index++) {
                 long row = StateStoreBenchmark.drawZipfRow(random, 1 << 20);
-                put((int) (row % replicaCount), StoreDriver.createKey(0, row), Arrays.copyOf(StoreDriver.createValue(row), 100));
+                put(
+                        (int) (row % replicaCount),
+                        StoreDriver.createKey(0, row),
+                        Arrays.copyOf(StoreDriver.createValue(row), 100));
             }
             for (int replica = 0; replica < replicaCount; replica++) {
                 put(replica, new byte[] {2, 0, 0, 0, 'n', 0, 0, 0, 0, 'm'}, new byte[100]);
-                getDatabase(replica).put(getFamily(replica), writeOptions, new byte[] {1, 0, (byte) replica}, new byte[50]);
+                getDatabase(replica)
+                        .put(getFamily(replica), writeOptions, new byte[] {1, 0, (byte) replica}, new byte[50]);
             }
             ProcessCounters flushStart = ProcessCounters.read();
             flush();
@@ -155,7 +187,8 @@ final class LayoutBenchmark {
 
     private void flush() throws RocksDBException {
         for (boolean waits : List.of(false, true)) {
-            try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(waits).setAllowWriteStall(true)) {
+            try (FlushOptions flushOptions =
+                    new FlushOptions().setWaitForFlush(waits).setAllowWriteStall(true)) {
                 for (int index = 0; index < families.size(); index++) {
                     getDatabase(index).flush(flushOptions, families.get(index));
                 }
@@ -175,10 +208,13 @@ final class LayoutBenchmark {
     private void open() throws RocksDBException {
         for (int index = 0; index < (layout.equals("databases") ? replicaCount : 1); index++) {
             List<ColumnFamilyDescriptor> descriptors = IntStream.range(0, layout.equals("families") ? replicaCount : 1)
-                    .mapToObj(family -> new ColumnFamilyDescriptor(family == 0 ? RocksDB.DEFAULT_COLUMN_FAMILY : new byte[] {(byte) family}, new ColumnFamilyOptions(options)))
+                    .mapToObj(family -> new ColumnFamilyDescriptor(
+                            family == 0 ? RocksDB.DEFAULT_COLUMN_FAMILY : new byte[] {(byte) family},
+                            new ColumnFamilyOptions(options)))
                     .toList();
             List<ColumnFamilyHandle> handles = new ArrayList<>();
-            databases.add(RocksDB.open(new DBOptions(options), directory.resolve("db" + index).toString(), descriptors, handles));
+            databases.add(RocksDB.open(
+                    new DBOptions(options), directory.resolve("db" + index).toString(), descriptors, handles));
             families.addAll(handles);
         }
     }

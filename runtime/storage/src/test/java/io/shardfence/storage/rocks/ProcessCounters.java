@@ -1,11 +1,12 @@
 package io.shardfence.storage.rocks;
 
 import java.io.File;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+
 /** What Linux has counted for this process so far, for benchmarks. */
 record ProcessCounters(double seconds, double cpuSeconds, long writtenBytes) {
     static ProcessCounters read() {
@@ -40,7 +41,9 @@ record ProcessCounters(double seconds, double cpuSeconds, long writtenBytes) {
 
     private static long readField(String file, String name) {
         try (Stream<String> lines = Files.lines(Path.of("/proc/self", file))) {
-            String line = lines.filter(candidate -> candidate.startsWith(name)).findAny().orElseThrow();
+            String line = lines.filter(candidate -> candidate.startsWith(name))
+                    .findAny()
+                    .orElseThrow();
             return Long.parseLong(line.replaceAll("\\D", ""));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,26 +1,28 @@
 package io.shardfence.storage.rocks;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import org.rocksdb.CompactionStyle;
-import java.util.Comparator;
-import java.io.File;
-import java.nio.file.Files;
-import org.rocksdb.FlushOptions;
-import java.io.IOException;
-import io.shardfence.protocol.env.KeyRange;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Random;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import io.shardfence.storage.StorageException;
-import io.shardfence.protocol.env.StoreSnapshot;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.rocksdb.WriteOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.storage.StorageException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
 class RocksStateStoreTest {
     private static final byte[] KEY = {1};
     private static final int ROW_COUNT = 8_000;
@@ -34,7 +36,9 @@ class RocksStateStoreTest {
         try (StoreDriver driver = openStore()) {
             driver.store.put(KEY, KEY);
             Files.move(stateDirectory, directory.resolve("moved"));
-            assertThatThrownBy(driver::flush).isInstanceOf(StorageException.class).hasMessageContaining(stateDirectory.toString());
+            assertThatThrownBy(driver::flush)
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining(stateDirectory.toString());
         }
     }
 
@@ -43,7 +47,8 @@ class RocksStateStoreTest {
         try (StoreDriver driver = openStore()) {
             List<Path> links = new ArrayList<>();
             for (int fileNumber = 1; fileNumber < 500; fileNumber++) {
-                links.add(Files.createSymbolicLink(directory.resolve("state/%06d.sst".formatted(fileNumber)), Path.of("/dev/full")));
+                links.add(Files.createSymbolicLink(
+                        directory.resolve("state/%06d.sst".formatted(fileNumber)), Path.of("/dev/full")));
             }
             int rowCount = 0;
             for (; !driver.store.isCongested(); rowCount++) {
@@ -61,7 +66,8 @@ class RocksStateStoreTest {
             driver.close();
 
             try (StoreDriver restarted = openStore()) {
-                assertThat(restarted.countRows(StoreDriver.createRange(0, 0, rowCount))).isEqualTo(rowCount);
+                assertThat(restarted.countRows(StoreDriver.createRange(0, 0, rowCount)))
+                        .isEqualTo(rowCount);
             }
         }
     }
@@ -70,8 +76,12 @@ class RocksStateStoreTest {
     void corruptTableFileIsAnErrorNotAMissingRow() throws IOException {
         KeyRange damagedRows = writeCorruptTable();
         try (StoreDriver driver = openStore()) {
-            assertThatThrownBy(() -> driver.store.get(damagedRows.start())).isInstanceOf(StorageException.class).hasMessageContainingAll("checksum", "move it aside");
-            assertThatThrownBy(() -> driver.readValue(damagedRows.start())).isInstanceOf(StorageException.class).hasMessageContaining("checksum");
+            assertThatThrownBy(() -> driver.store.get(damagedRows.start()))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContainingAll("checksum", "move it aside");
+            assertThatThrownBy(() -> driver.readValue(damagedRows.start()))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("checksum");
         }
     }
 
@@ -118,7 +128,9 @@ class RocksStateStoreTest {
         }
         Files.delete(StoreDriver.listTableFiles(directory).get(0).toPath());
 
-        assertThatThrownBy(this::openStore).isInstanceOf(StorageException.class).hasMessageContainingAll(".sst", "move it aside");
+        assertThatThrownBy(this::openStore)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContainingAll(".sst", "move it aside");
     }
 
     @Test
@@ -136,7 +148,8 @@ class RocksStateStoreTest {
             driver.flush();
             driver.pollUntil(() -> driver.sumTableBytes() < 600_000);
 
-            assertThat(Files.getAttribute(driver.store.getTableFiles().getPath(tableId), "unix:nlink")).isEqualTo(2);
+            assertThat(Files.getAttribute(driver.store.getTableFiles().getPath(tableId), "unix:nlink"))
+                    .isEqualTo(2);
         }
     }
 
@@ -160,7 +173,8 @@ class RocksStateStoreTest {
     void directoryWithUniversalCompactionOpensWholeAndReclaims() throws RocksDBException {
         writeReleasedDirectory((byte) 0);
         try (StoreDriver driver = openStore()) {
-            assertThat(driver.countRows(new KeyRange(new byte[0], new byte[] {3}))).isEqualTo(ROW_COUNT);
+            assertThat(driver.countRows(new KeyRange(new byte[0], new byte[] {3})))
+                    .isEqualTo(ROW_COUNT);
 
             driver.deleteRange(StoreDriver.createRange(0, 1, ROW_COUNT));
             driver.flush();
@@ -174,7 +188,9 @@ class RocksStateStoreTest {
     void releasedDirectoryThatWasFlushedBetweenCheckpointsIsRefused() throws RocksDBException {
         writeReleasedDirectory((byte) 1);
 
-        assertThatThrownBy(this::openStore).isInstanceOf(StorageException.class).hasMessageContaining("flushed between two checkpoints");
+        assertThatThrownBy(this::openStore)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("flushed between two checkpoints");
     }
 
     /** Uses the options of release 0.2.0, and leaves sorted runs in level 0 and in the last level. */

@@ -1,16 +1,18 @@
 package io.shardfence.storage.rocks;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.File;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.protocol.env.KeyRange;
-import java.util.List;
-import java.nio.file.Path;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
-import org.junit.jupiter.api.io.TempDir;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 class SpaceReclamationTest {
     private static final int ROW_COUNT = 12_000;
     private static final long ROW_BYTES = 1_000;
@@ -71,7 +73,8 @@ class SpaceReclamationTest {
             driver.store.commit();
             waitForReclaimedRows(2_000);
 
-            StorePage page = driver.waitForResult(onPage -> snapshot.readPage(List.of(CHUNK), ROW_COUNT, Integer.MAX_VALUE, onPage));
+            StorePage page = driver.waitForResult(
+                    onPage -> snapshot.readPage(List.of(CHUNK), ROW_COUNT, Integer.MAX_VALUE, onPage));
             assertThat(page.keys()).hasSize(CHUNK_ROW_COUNT);
         }
         waitForReclaimedRows(4_000 + CHUNK_ROW_COUNT);
@@ -91,7 +94,9 @@ class SpaceReclamationTest {
 
     @Test
     void laterWritesAndIngestionsInADeletedRangeSurvive() {
-        long tableId = driver.exportRows(StoreDriver.createRange(0, 1_000, 2_000), 0).table().getId();
+        long tableId = driver.exportRows(StoreDriver.createRange(0, 1_000, 2_000), 0)
+                .table()
+                .getId();
         StoreSnapshot snapshot = driver.store.openSnapshot(ALL_ROWS);
         driver.deleteRange(ALL_ROWS);
         driver.store.ingestTable(tableId);
@@ -125,8 +130,16 @@ class SpaceReclamationTest {
     void nearlyFullDiskRecoversAfterPointDeletions() {
         driver.close();
         long otherBytes = SmallStores.CAPACITY_BYTES - ROW_COUNT * ROW_BYTES - (2 << 20);
-        driver = new StoreDriver(directory, (path, executor) -> SmallStores.open(path, executor, () -> SmallStores.CAPACITY_BYTES - otherBytes
-                - StoreDriver.listTableFiles(path).stream().mapToLong(File::length).sum()));
+        driver = new StoreDriver(
+                directory,
+                (path, executor) -> SmallStores.open(
+                        path,
+                        executor,
+                        () -> SmallStores.CAPACITY_BYTES
+                                - otherBytes
+                                - StoreDriver.listTableFiles(path).stream()
+                                        .mapToLong(File::length)
+                                        .sum()));
         assertThat(driver.store.isDiskNearlyFull()).isTrue();
         assertThat(driver.store.isCongested()).isFalse();
 

@@ -1,14 +1,15 @@
 package io.shardfence.storage.rocks;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
 /**
  * Measures the state store alone, on Linux. Arguments: a scenario, an empty directory, and MiB of rows. The scenarios are
  * the cases of {@link #runScenario}; {@code start} takes the directory that {@code load} left.
@@ -40,12 +41,17 @@ final class StateStoreBenchmark {
 
     public static void main(String[] arguments) {
         ProcessCounters start = ProcessCounters.read();
-        try (StoreDriver driver = new StoreDriver(Path.of(arguments[1]), (directory, executor) ->
-                new RocksStateStore(directory.resolve("state"), new StateStoreOptions(MEMORY_BUDGET_BYTES, true), executor))) {
+        try (StoreDriver driver = new StoreDriver(
+                Path.of(arguments[1]),
+                (directory, executor) -> new RocksStateStore(
+                        directory.resolve("state"), new StateStoreOptions(MEMORY_BUDGET_BYTES, true), executor))) {
             System.out.printf("open: %s, resident %d MiB%n", start.computeIncrease(), ProcessCounters.getResidentMib());
             new StateStoreBenchmark(driver, Long.parseLong(arguments[2]) * ROWS_PER_MIB).runScenario(arguments[0]);
-            System.out.printf("end: %d table files, %d open files, peak resident %d MiB%n",
-                    StoreDriver.listTableFiles(Path.of(arguments[1])).size(), ProcessCounters.countOpenFiles(), ProcessCounters.getPeakResidentMib());
+            System.out.printf(
+                    "end: %d table files, %d open files, peak resident %d MiB%n",
+                    StoreDriver.listTableFiles(Path.of(arguments[1])).size(),
+                    ProcessCounters.countOpenFiles(),
+                    ProcessCounters.getPeakResidentMib());
         }
     }
 
@@ -87,7 +93,9 @@ final class StateStoreBenchmark {
         double exportCpuSeconds = 0;
         for (long row = 0; row < rowCount; row += CHUNK_ROW_COUNT) {
             ProcessCounters exportStart = ProcessCounters.read();
-            long tableId = driver.exportRows(StoreDriver.createRange(0, row, row + CHUNK_ROW_COUNT), 1).table().getId();
+            long tableId = driver.exportRows(StoreDriver.createRange(0, row, row + CHUNK_ROW_COUNT), 1)
+                    .table()
+                    .getId();
             exportCpuSeconds += exportStart.computeIncrease().cpuSeconds();
             store.ingestTable(tableId);
             store.flush(() -> store.getTableFiles().delete(tableId));
@@ -96,7 +104,8 @@ final class StateStoreBenchmark {
         runFor(5);
         ProcessCounters used = start.computeIncrease();
         double movedGib = rowCount / 1024.0 / ROWS_PER_MIB;
-        System.out.printf("writes and moves: %s; %.2f device bytes for each moved byte; exports %.2f CPU-s/GiB%n",
+        System.out.printf(
+                "writes and moves: %s; %.2f device bytes for each moved byte; exports %.2f CPU-s/GiB%n",
                 used, used.writtenBytes() / movedGib / (1 << 30), exportCpuSeconds / movedGib);
     }
 
@@ -104,8 +113,12 @@ final class StateStoreBenchmark {
         loadAndOverwrite();
         runFor(10);
         long first = rowCount / 3;
-        measureDeletion("one chunk", List.of(StoreDriver.createRange(0, first, first + CHUNK_ROW_COUNT)), CHUNK_ROW_COUNT);
-        measureDeletion("eight chunks", List.of(StoreDriver.createRange(0, 2 * first, 2 * first + 8 * CHUNK_ROW_COUNT)), 8 * CHUNK_ROW_COUNT);
+        measureDeletion(
+                "one chunk", List.of(StoreDriver.createRange(0, first, first + CHUNK_ROW_COUNT)), CHUNK_ROW_COUNT);
+        measureDeletion(
+                "eight chunks",
+                List.of(StoreDriver.createRange(0, 2 * first, 2 * first + 8 * CHUNK_ROW_COUNT)),
+                8 * CHUNK_ROW_COUNT);
         List<KeyRange> ranges = LongStream.range(0, 2 * CHUNK_ROW_COUNT / 32)
                 .mapToObj(index -> StoreDriver.createRange(0, 64 * index, 64 * index + 32))
                 .toList();
@@ -154,8 +167,11 @@ final class StateStoreBenchmark {
             }
         }
         latenciesNs.sort(null);
-        System.out.printf("%s: p50 %.1f us, p99 %.1f us%n", name,
-                latenciesNs.getLong(latenciesNs.size() / 2) / 1e3, latenciesNs.getLong(latenciesNs.size() / 100 * 99) / 1e3);
+        System.out.printf(
+                "%s: p50 %.1f us, p99 %.1f us%n",
+                name,
+                latenciesNs.getLong(latenciesNs.size() / 2) / 1e3,
+                latenciesNs.getLong(latenciesNs.size() / 100 * 99) / 1e3);
     }
 
     /** The rows should take 80% of the directory's file system. */
@@ -166,8 +182,14 @@ final class StateStoreBenchmark {
         ProcessCounters start = ProcessCounters.read();
         runFor(90);
         DiskUsage usage = store.getDiskUsage();
-        System.out.printf("overwrites: %s; of %d commits, %d stalled and %d refused; least free %.1f%%; %s%n",
-                start.computeIncrease(), commitCount, stalledCount, refusedCount, 100.0 * minFreeBytes / usage.capacityBytes(), usage);
+        System.out.printf(
+                "overwrites: %s; of %d commits, %d stalled and %d refused; least free %.1f%%; %s%n",
+                start.computeIncrease(),
+                commitCount,
+                stalledCount,
+                refusedCount,
+                100.0 * minFreeBytes / usage.capacityBytes(),
+                usage);
     }
 
     private void measureCompression() {
@@ -180,7 +202,9 @@ final class StateStoreBenchmark {
         }
         driver.flush();
         runFor(10);
-        System.out.printf("JSON: %.3f disk bytes for each byte%n", (double) store.getDiskUsage().liveTableBytes() / byteCount);
+        System.out.printf(
+                "JSON: %.3f disk bytes for each byte%n",
+                (double) store.getDiskUsage().liveTableBytes() / byteCount);
     }
 
     private void runFor(double seconds) {

@@ -1,22 +1,23 @@
 package io.shardfence.storage.rocks;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import java.io.File;
 import io.shardfence.protocol.env.KeyRange;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
 import io.shardfence.protocol.env.StoreSnapshot;
-import java.util.stream.Stream;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.storage.TaskQueue;
+import java.io.File;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Drives a store as a shard does, for tests and benchmarks. A row's value follows from its position. */
 final class StoreDriver implements AutoCloseable {
     static final int VALUE_BYTES = 1_000;
@@ -37,7 +38,10 @@ final class StoreDriver implements AutoCloseable {
     }
 
     static byte[] createPrefix(int storageId) {
-        return ByteBuffer.allocate(StoreSnapshot.TABLE_PREFIX_BYTES).put(new byte[] {2, 0, 1, 0, 'r'}).putInt(storageId).array();
+        return ByteBuffer.allocate(StoreSnapshot.TABLE_PREFIX_BYTES)
+                .put(new byte[] {2, 0, 1, 0, 'r'})
+                .putInt(storageId)
+                .array();
     }
 
     static byte[] createKey(int storageId, long row) {
@@ -107,7 +111,11 @@ final class StoreDriver implements AutoCloseable {
     TableExport exportRows(KeyRange range, int newStorageId) {
         try (StoreSnapshot snapshot = store.openSnapshot(range)) {
             return waitForResult(onExport -> snapshot.exportTable(
-                    List.of(range), StoreSnapshot.TABLE_PREFIX_BYTES, createPrefix(newStorageId), Integer.MAX_VALUE, onExport));
+                    List.of(range),
+                    StoreSnapshot.TABLE_PREFIX_BYTES,
+                    createPrefix(newStorageId),
+                    Integer.MAX_VALUE,
+                    onExport));
         }
     }
 
