@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * replica receives. Arguments: an empty directory, the first of four ports, "tls" or "plain", and MiB/s (0: unlimited).
  */
 public final class TransferBenchmark {
-    private static final int NODE_COUNT = 4;
+    private static final int CHAIN_LENGTH = 4;
     private static final int FILE_BYTES = 16 << 20;
     private static final int CONCURRENT_FILE_COUNT = 4;
     private static final int ROUNDS_PER_REPORT = 16;
@@ -49,14 +49,14 @@ public final class TransferBenchmark {
         for (int index = 0; index < CONCURRENT_FILE_COUNT; index++) {
             tables.add(createTable(nodes.get(0)));
         }
-        double receivedGib = (NODE_COUNT - 1.0) * ROUNDS_PER_REPORT * CONCURRENT_FILE_COUNT * FILE_BYTES / (1 << 30);
+        double receivedGib = (CHAIN_LENGTH - 1.0) * ROUNDS_PER_REPORT * CONCURRENT_FILE_COUNT * FILE_BYTES / (1 << 30);
         for (int report = 0; report < REPORT_COUNT; report++) {
             Map<String, Double> before = measureUsage();
             long startNs = System.nanoTime();
             for (int round = 0; round < ROUNDS_PER_REPORT; round++) {
                 transferTables(nodes, tables);
             }
-            System.out.printf("%.0f MiB/s;", receivedGib / (NODE_COUNT - 1) * 1024e9 / (System.nanoTime() - startNs));
+            System.out.printf("%.0f MiB/s;", receivedGib / (CHAIN_LENGTH - 1) * 1024e9 / (System.nanoTime() - startNs));
             measureUsage()
                     .forEach((name, value) -> System.out.printf(
                             " %s %.2f", name, (value - before.getOrDefault(name, 0.0)) / receivedGib));
@@ -67,7 +67,7 @@ public final class TransferBenchmark {
     private static ClusterFile createCluster(Path directory, int firstPort, boolean tls) {
         ClusterFileBuilder builder = new ClusterFileBuilder(directory.resolve("cluster.yaml"))
                 .addNode(NodeEntry.Role.COORDINATOR, "127.0.0.1", "", firstPort, 1, 0);
-        for (int index = 1; index < NODE_COUNT; index++) {
+        for (int index = 1; index < CHAIN_LENGTH; index++) {
             builder.addNode(NodeEntry.Role.SERVER, "127.0.0.1", "", firstPort + index, 2 * index, 2 * index + 1);
         }
         ClusterFile file =
@@ -106,7 +106,7 @@ public final class TransferBenchmark {
 
     private static void transferTables(List<Node> nodes, List<TableFile> tables) {
         List<Completion> completions = new ArrayList<>();
-        for (int index = 1; index < NODE_COUNT; index++) {
+        for (int index = 1; index < CHAIN_LENGTH; index++) {
             Node node = nodes.get(index);
             List<Integer> sources =
                     IntStream.iterate(index, id -> id > 0, id -> id - 1).boxed().toList();
@@ -119,7 +119,7 @@ public final class TransferBenchmark {
             }
         }
         completions.forEach(Completion::join);
-        for (Node node : nodes.subList(1, NODE_COUNT)) {
+        for (Node node : nodes.subList(1, CHAIN_LENGTH)) {
             node.runtime().callOnEventLoop(() -> {
                 tables.forEach(table -> node.files().delete(table.getId()));
                 return null;

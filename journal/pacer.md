@@ -1,0 +1,55 @@
+# One pacer, driven by an error budget on users' latency
+
+## Problem
+
+Background work must use 60% of the hardware while the p99 of writes stays within 1.5 times its value without that work (2 times in the worst 5 s).
+No constant may depend on the workload. A server of the archive sees only 150 writes a second, and much of the tail is not caused by background work.
+
+## Design
+
+- **A baseline that stays current.** All nodes pause for 0.2 s in every 4 s of the wall clock. They pause together, because a write crosses three machines.
+- **A budget in milliseconds**, which leaders tell their followers. A follower applies it to its own log syncs. A ratio would not do: 1.5 times a sync of 1 ms is nothing to a write of 17 ms.
+- **Windows for the queues that can be seen**, because they react within a round trip: the bytes in flight from each peer, the pieces waiting for the disk, and the size of a piece.
+- **A rate for all else.** Counting slow operations against an allowance needs far fewer samples than estimating a p99.
+
+## Method
+
+`PacingScenario` runs the real code on FIFO queues for links, disks and processors: 40 s of transfers after 10 s without, three seeds. Each figure is the worst of the
+three: share of the hardware's limit / p99 over that without transfers / the same in the worst 5 s.
+
+## What failed first
+
+| Version | Scenario | Result | Cause |
+|---|---|---|---|
+| Budgets for p90 and p99; a cut forgives the debt | Writes stall the disk | 36% / 2.02 / 2.64 | The rate regrew in 2 s, so it provoked a stall every 2 s. The p90 budget could never trigger first, and was removed. |
+| Debt is carried | Disk of 20 MiB/s | 28% / 1.69 / 1.98 | The backlog of the old rate caused nine cuts in a row. Now the rate returns to a plateau, and the backlog is 8 pieces. |
+| Window aims at half the budget, undamped | Link-bound | 48% / 1.07 / 1.13 | Jitter was as large as the target. |
+| The source pauses too | 200 ms link | 45% / 1.79 / 2.18 | Held requests left in one burst. Only the requester pauses now. |
+| An unused window keeps its size | 200 ms link | 70% / 1.59 / 1.75 | A relay's successor grew to twice the link's capacity, and filled it after each pause. |
+| Pieces are a quarter of the window | 10 Mbit/s and 200 ms | 35% / 1.09 / 1.19 | A piece's own transmission exceeded the target delay. |
+| A baseline period may end after 10 samples | 150 writes/s | 66% / 1.30 / 1.42 | The maximum of one pause's 25 samples is a p96, so the baseline sank. With 100 samples: 94%. |
+| No pause until there is a budget | Users arrive during the work | found by reading | No budget without a baseline, and no baseline without a pause |
+
+## What each part gains
+
+One part removed at a time, from a late version:
+
+| Without | Scenario | With | Without |
+|---|---|---|---|
+| The rate (windows only) | Writes stall the disk | 18% / 1.50 / 2.51 | 77% / 2.90 / 3.64 |
+| Carrying debt | The same | 18% / 1.50 / 2.51 | 38% / 2.24 / 2.82 |
+| Allowing for the baseline's stalls | Unrelated stalls | 77% / 1.15 / 1.44 | 16% / 1.07 / 1.47 |
+| Pauses | Users arrive during the work | 86% / 1.58 / 1.98 | 97% / 2.87 / 3.22 |
+| A link target from the budget (20 ms instead) | Link-bound | 79% / 1.25 / 1.34 | 81% / 1.64 / 1.90 |
+| Piece size from the budget | Disk of 20 MiB/s | 90% / 1.43 / 1.53 | 39% / 1.24 / 1.35 |
+| The disk backlog of 8 pieces (64 instead) | The same | 90% / 1.43 / 1.53 | 67% / 1.53 / 1.69 |
+| Capping the rate at twice the throughput | Processor-bound | 89% / 1.31 / 1.36 | 81% / 1.80 / 2.18 |
+| Spacing requests over the round trip | 200 ms link | 70% / 1.59 / 1.75 | 61% / 1.59 / 1.76 |
+
+Pauses cost 5% of the throughput, and on the 200 ms link 7 points and 0.2 of the ratio. Halving instead of cutting by a quarter changed little. Regrowing ten times
+faster raised the ratio under stalls to 1.69.
+
+## Limits
+
+- Where transfers cause rare stalls of 40 ms, the worst 5 s are 2.1 to 2.9 times the baseline: the pacer learns of a stall by causing it, and two fill 1% of a window.
+- Compaction is not measured apart. It runs in the pauses too, so it is part of the baseline, and the store's deadlines pace it.
