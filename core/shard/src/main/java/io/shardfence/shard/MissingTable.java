@@ -11,7 +11,9 @@ import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.ShardProbe;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ final class MissingTable {
     private final ReplicaTables tables;
     private final TableRequest request;
     private final Map<Integer, TableState> peerStates = new TreeMap<>();
+    private final Set<Integer> failedSources = new TreeSet<>();
     private long pollTimeMs = Long.MIN_VALUE;
     private boolean rebuildRequested;
     private boolean dropped;
@@ -66,7 +69,8 @@ final class MissingTable {
         } else if (nowMs >= pollTimeMs) {
             pollTimeMs = nowMs + POLL_INTERVAL_MS;
             if (server.tableFiles().isStored(request.getTable().getId())) {
-                fetchFrom(listPeers());
+                // A file that was recovered at start is only verified.
+                fetchFrom(List.of());
             }
             // Also during a fetch, whose sources delete the file when the copy is dropped.
             listPeers()
@@ -87,8 +91,7 @@ final class MissingTable {
                 replica.resumeApplying();
             }
             case TABLE_STATE_HELD -> {
-                server.env().tracer().hitProbe(ShardProbe.TABLE_FETCHED_FOR_ENTRY);
-                fetchFrom(List.of(peer));
+                onHolderFound(peer);
             }
             default -> {}
         }
@@ -112,8 +115,25 @@ final class MissingTable {
                 && (allLackIt || pastCount >= Groups.getQuorumSize(voters.size()) || !voters.contains(self));
     }
 
+    /** A peer that answers but could not supply the file, as with a hung disk, counts as lacking it if a snapshot would do. */
+    private void onHolderFound(int peer) {
+        if (failedSources.contains(peer) && peerStates.containsValue(TableState.TABLE_STATE_GONE)) {
+            peerStates.put(peer, TableState.TABLE_STATE_ABSENT);
+        } else if (getState() != TableState.TABLE_STATE_FETCHING) {
+            server.env().tracer().hitProbe(ShardProbe.TABLE_FETCHED_FOR_ENTRY);
+            fetchFrom(peerStates.keySet().stream()
+                    .filter(node -> peerStates.get(node) == TableState.TABLE_STATE_HELD)
+                    .toList());
+        }
+    }
+
     private void fetchFrom(List<Integer> sources) {
-        tables.fetchTable(request.toBuilder().addAllSources(sources).build(), replica::resumeApplying);
+        tables.fetchTable(request.toBuilder().addAllSources(sources).build(), () -> {
+            if (getState() == TableState.TABLE_STATE_ABSENT) {
+                failedSources.addAll(sources);
+            }
+            replica.resumeApplying();
+        });
     }
 
     private List<Integer> listPeers() {

@@ -145,6 +145,19 @@ class TableCopyTest {
         server.scheduler.waitUntil(() -> replica.rebuildRequested, 60_000);
     }
 
+    @Test
+    void holderThatCannotSupplyTheFileDoesNotPreventARebuild() {
+        replica.voters = List.of(1, PEER, PEER + 1);
+        TableRequest question = logMissingTable();
+
+        server.scheduler.repeat(100, () -> {
+            shard.onTableReply(PEER + 1, createReply(question, TableState.TABLE_STATE_HELD));
+            answerRequest(question, TableState.TABLE_STATE_GONE);
+        });
+
+        server.scheduler.waitUntil(() -> replica.rebuildRequested, 60_000);
+    }
+
     private TableRequest logMissingTable() {
         TableFile table = TableFile.newBuilder().setId(7).setByteCount(1).build();
         replica.propose(
