@@ -12,12 +12,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A private namespace within a store. */
-final class PrefixedStore implements KeyValueStore {
+public final class PrefixedStore implements KeyValueStore {
     private final KeyValueStore store;
     private final byte[] prefix;
     private boolean closed;
 
-    PrefixedStore(KeyValueStore store, byte[] prefix) {
+    public PrefixedStore(KeyValueStore store, byte[] prefix) {
         this.prefix = prefix;
         this.store = store;
     }

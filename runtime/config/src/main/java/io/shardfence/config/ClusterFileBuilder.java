@@ -21,7 +21,6 @@ public final class ClusterFileBuilder {
     private int replicaCount = 3;
     private int maxConcurrentMoves = Defaults.MAX_CONCURRENT_MOVES;
     private boolean stopped;
-    private LogStoreKind logStore = LogStoreKind.DEFAULT;
     private String dataRoot = "data";
     private @Nullable Integer chunkCount;
     private @Nullable Integer initialShardCount;
@@ -102,11 +101,6 @@ public final class ClusterFileBuilder {
         return this;
     }
 
-    public ClusterFileBuilder setLogStore(LogStoreKind logStore) {
-        this.logStore = logStore;
-        return this;
-    }
-
     public ClusterFileBuilder setCredentialsDirectory(@Nullable String credentialsDirectory) {
         this.credentialsDirectory = credentialsDirectory;
         return this;
@@ -134,7 +128,6 @@ public final class ClusterFileBuilder {
                 chunkCount == null ? shardCount * DEFAULT_CHUNKS_PER_SHARD : chunkCount,
                 maxConcurrentMoves,
                 stopped,
-                logStore,
                 credentialsDirectory,
                 nodes,
                 List.of(),

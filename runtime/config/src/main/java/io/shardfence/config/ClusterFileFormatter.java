@@ -22,7 +22,7 @@ final class ClusterFileFormatter {
                     .append(formatScalar(file.credentialsDirectory()))
                     .append('\n');
         }
-        text.append("log_store: ").append(file.logStore()).append("\nnodes:\n");
+        text.append("nodes:\n");
         for (NodeEntry node : file.nodes()) {
             text.append("  - {").append(formatNode(node)).append("}\n");
         }

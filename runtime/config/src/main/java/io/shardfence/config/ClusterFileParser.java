@@ -21,6 +21,7 @@ final class ClusterFileParser {
             "version",
             "cluster_id",
             "credentials_directory",
+            // Has no effect. Every file of version 0.2.0 has it.
             "log_store",
             "nodes",
             "leaving",
@@ -107,9 +108,6 @@ final class ClusterFileParser {
                         ? root.getField("max_concurrent_moves").getInt(1, Limits.MAX_CONCURRENT_MOVES)
                         : Defaults.MAX_CONCURRENT_MOVES,
                 root.hasField("stopped") && root.getField("stopped").getChoice(new Boolean[] {true, false}),
-                root.hasField("log_store")
-                        ? root.getField("log_store").getChoice(LogStoreKind.values())
-                        : LogStoreKind.DEFAULT,
                 root.hasField("credentials_directory")
                         ? root.getField("credentials_directory").getText()
                         : null,

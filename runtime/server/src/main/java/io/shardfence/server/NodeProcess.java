@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.HttpServer;
+import io.shardfence.server.migration.Migration;
 import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
@@ -68,6 +69,7 @@ public final class NodeProcess {
         try {
             DataDirectory directory = DataDirectory.open(file, process.node);
             try {
+                Migration.migrateIfNeeded(directory);
                 process.start(directory, security).join();
             } finally {
                 // A collected directory would release its lock.

@@ -1,7 +1,6 @@
 package io.shardfence.storage;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.storage.rocks.RocksLogStore;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -11,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Random;
 
 /**
- * Measures one process's log store; journal/log-store.md runs several at once. Arguments: segmented or rocksdb, a
+ * Measures one process's log store; journal/log-store.md runs several at once. Arguments: a
  * directory, entry bytes, entries per second (0 keeps 8 in flight), seconds. The first third is warm-up.
  */
 final class LogStoreBenchmark {
@@ -22,26 +21,23 @@ final class LogStoreBenchmark {
     private final TaskQueue tasks = new TaskQueue();
     private final long[] lastIndexes = new long[GROUP_COUNT];
     private final LongArrayList latenciesNs = new LongArrayList();
-    private final ClosableLogStore store;
+    private final SegmentedLogStore store;
     private final ByteString payload;
     private final long entriesPerSecond;
     private long appendedCount;
     private long durableCount;
 
     private LogStoreBenchmark(String[] arguments) {
-        Path directory = Path.of(arguments[1]);
-        store = arguments[0].equals("rocksdb")
-                ? new RocksLogStore(directory, tasks)
-                : new SegmentedLogStore(directory, tasks);
-        byte[] bytes = new byte[Integer.parseInt(arguments[2])];
+        store = new SegmentedLogStore(Path.of(arguments[0]), tasks);
+        byte[] bytes = new byte[Integer.parseInt(arguments[1])];
         new Random(1).nextBytes(bytes);
         payload = ByteString.copyFrom(bytes);
-        entriesPerSecond = Long.parseLong(arguments[3]);
+        entriesPerSecond = Long.parseLong(arguments[2]);
     }
 
     public static void main(String[] arguments) throws IOException {
         LogStoreBenchmark benchmark = new LogStoreBenchmark(arguments);
-        long thirdNs = Long.parseLong(arguments[4]) * 1_000_000_000 / 3;
+        long thirdNs = Long.parseLong(arguments[3]) * 1_000_000_000 / 3;
         benchmark.runLoad(thirdNs);
         benchmark.latenciesNs.clear();
         long startCount = benchmark.durableCount;

@@ -19,7 +19,7 @@ class LogStoreContractTest {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"fake", "rocksdb", "segmented"})
+    @ValueSource(strings = {"fake", "segmented"})
     void crashKeepsPrefixOfWritesThatIncludesEverySyncedOne(String name) {
         Random random = new Random(1);
         try (StoreBinding<LogStore> binding = StoreBinding.createLogBinding(name, directory)) {
@@ -48,7 +48,7 @@ class LogStoreContractTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fake", "rocksdb", "segmented"})
+    @ValueSource(strings = {"fake", "segmented"})
     void callbacksRunInOrderAndNeverWithinTheCall(String name) {
         try (StoreBinding<LogStore> binding = StoreBinding.createLogBinding(name, directory)) {
             LogStore store = binding.restart();
@@ -67,7 +67,7 @@ class LogStoreContractTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fake", "rocksdb", "segmented"})
+    @ValueSource(strings = {"fake", "segmented"})
     void largeEntrySurvivesRestart(String name) {
         byte[] bytes = new byte[5 << 20];
         new Random(2).nextBytes(bytes);
@@ -83,7 +83,7 @@ class LogStoreContractTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fake", "rocksdb", "segmented"})
+    @ValueSource(strings = {"fake", "segmented"})
     void asynchronousReadReturnsTheEntriesAsOfItsCall(String name) {
         Random random = new Random(3);
         try (StoreBinding<LogStore> binding = StoreBinding.createLogBinding(name, directory)) {

@@ -7,7 +7,6 @@ import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
-import io.shardfence.storage.rocks.RocksLogStore;
 import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.SmallStores;
 import io.shardfence.storage.segment.SegmentedLogStore;
@@ -29,12 +28,11 @@ interface StoreBinding<S> extends AutoCloseable {
     static StoreBinding<LogStore> createLogBinding(String name, Path directory) {
         return switch (name) {
             case "fake" -> new Fake<>(FakeLogStore::new);
-            case "rocksdb" -> new Real<>(directory, RocksLogStore::new, store -> ((ClosableLogStore) store).close());
             default ->
                 new Real<>(
                         directory,
                         (path, tasks) -> new SegmentedLogStore(path, tasks, 2_000),
-                        store -> ((ClosableLogStore) store).close());
+                        store -> ((SegmentedLogStore) store).close());
         };
     }
 

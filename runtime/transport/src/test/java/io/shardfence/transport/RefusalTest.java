@@ -186,7 +186,6 @@ class RefusalTest extends PeerFixture {
                 file.chunkCount(),
                 file.maxConcurrentMoves(),
                 file.stopped(),
-                file.logStore(),
                 credentialsDirectory,
                 file.nodes(),
                 file.leavingNames(),

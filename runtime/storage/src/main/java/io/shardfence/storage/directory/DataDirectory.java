@@ -2,11 +2,8 @@ package io.shardfence.storage.directory;
 
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.DurableFiles;
-import io.shardfence.config.LogStoreKind;
 import io.shardfence.config.NodeEntry;
-import io.shardfence.storage.ClosableLogStore;
 import io.shardfence.storage.StorageException;
-import io.shardfence.storage.rocks.RocksLogStore;
 import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.StateStoreOptions;
 import io.shardfence.storage.segment.SegmentedLogStore;
@@ -20,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -29,9 +27,11 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "identity.properties";
 
-    private static final String FORMAT_VERSION = "2";
-    /** Its data is valid in {@link #FORMAT_VERSION}, but its programs would misread newer log entries. */
-    private static final String PREVIOUS_FORMAT_VERSION = "1";
+    private static final String FORMAT_VERSION = "3";
+    /** Earlier releases refuse it, as they do {@link #FORMAT_VERSION}. */
+    private static final String MIGRATING_FORMAT_VERSION = "3-migrating";
+
+    private static final List<String> MIGRATABLE_FORMAT_VERSIONS = List.of("1", "2", MIGRATING_FORMAT_VERSION);
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOG_DIRECTORY = "log";
@@ -39,15 +39,15 @@ public final class DataDirectory implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lockChannel;
-    private final LogStoreKind logStoreKind;
-    private final StateStoreOptions stateOptions;
+    private final ClusterFile file;
+    private final NodeEntry node;
+    private boolean needsMigration;
 
-    private DataDirectory(
-            Path path, FileChannel lockChannel, LogStoreKind logStoreKind, StateStoreOptions stateOptions) {
-        this.stateOptions = stateOptions;
+    private DataDirectory(Path path, FileChannel lockChannel, ClusterFile file, NodeEntry node) {
         this.path = path;
         this.lockChannel = lockChannel;
-        this.logStoreKind = logStoreKind;
+        this.file = file;
+        this.node = node;
     }
 
     /** Creates the directory if needed, locks it and checks its identity. */
@@ -59,12 +59,9 @@ public final class DataDirectory implements AutoCloseable {
                     FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             try {
                 acquireLock(path, lockChannel);
-                return new DataDirectory(
-                        path,
-                        lockChannel,
-                        loadIdentity(path, file, node),
-                        new StateStoreOptions(
-                                (long) node.storageMemoryMib() << 20, node.role() == NodeEntry.Role.SERVER));
+                DataDirectory directory = new DataDirectory(path, lockChannel, file, node);
+                directory.loadIdentity();
+                return directory;
             } catch (RuntimeException | IOException e) {
                 lockChannel.close();
                 throw e;
@@ -75,18 +72,38 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Returns whether the data has an older format, wholly or in part. No node may run on it until it is migrated. */
+    public boolean needsMigration() {
+        return needsMigration;
+    }
+
+    /** Makes earlier releases refuse the directory. */
+    public void beginMigration() {
+        writeIdentity(MIGRATING_FORMAT_VERSION);
+    }
+
+    public void finishMigration() {
+        writeIdentity(FORMAT_VERSION);
+        needsMigration = false;
+    }
+
+    public Path getLogDirectory() {
+        return path.resolve(LOG_DIRECTORY);
+    }
+
     /** Callbacks and background failures go to {@code logicExecutor}. */
-    public ClosableLogStore openLogStore(Executor logicExecutor) {
-        Path directory = path.resolve(LOG_DIRECTORY);
-        return switch (logStoreKind) {
-            case SEGMENTED -> new SegmentedLogStore(directory, logicExecutor);
-            case ROCKSDB -> new RocksLogStore(directory, logicExecutor);
-        };
+    public SegmentedLogStore openLogStore(Executor logicExecutor) {
+        return new SegmentedLogStore(getLogDirectory(), logicExecutor);
     }
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore openStateStore(Executor logicExecutor) {
-        return new RocksStateStore(path.resolve(STATE_DIRECTORY), stateOptions, logicExecutor);
+        // Older formats have a table prefix for each extent and session, which would each get a file.
+        boolean partitionsTables = node.role() == NodeEntry.Role.SERVER && !needsMigration;
+        return new RocksStateStore(
+                path.resolve(STATE_DIRECTORY),
+                new StateStoreOptions((long) node.storageMemoryMib() << 20, partitionsTables),
+                logicExecutor);
     }
 
     @Override
@@ -108,45 +125,35 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static LogStoreKind loadIdentity(Path path, ClusterFile file, NodeEntry node) throws IOException {
+    private void loadIdentity() throws IOException {
         Path identityPath = path.resolve(IDENTITY_FILE);
         if (!Files.exists(identityPath)) {
-            createIdentity(path, file, node);
+            createIdentity();
         }
         Properties identity = new Properties();
         identity.load(new StringReader(Files.readString(identityPath)));
-        boolean needsUpgrade = PREVIOUS_FORMAT_VERSION.equals(identity.getProperty("format_version"));
-        if (!needsUpgrade) {
+        needsMigration = MIGRATABLE_FORMAT_VERSIONS.contains(identity.getProperty("format_version", ""));
+        if (!needsMigration) {
             checkProperty(path, identity, "format_version", FORMAT_VERSION);
         }
         checkProperty(path, identity, "cluster_id", file.clusterId());
         checkProperty(path, identity, "node_name", node.name());
         checkProperty(path, identity, "node_id", Integer.toString(node.id()));
-        for (LogStoreKind kind : LogStoreKind.values()) {
-            if (kind.toString().equals(identity.getProperty("log_store"))) {
-                if (needsUpgrade) {
-                    writeIdentity(path, file, node, kind);
-                }
-                return kind;
-            }
-        }
-        throw StorageException.forCorruption(
-                identityPath + " has unknown log_store " + identity.getProperty("log_store"));
     }
 
-    private static void createIdentity(Path path, ClusterFile file, NodeEntry node) throws IOException {
+    private void createIdentity() throws IOException {
         if (Files.exists(path.resolve(LOG_DIRECTORY)) || Files.exists(path.resolve(STATE_DIRECTORY))) {
             throw StorageException.forCorruption(path + " holds data but no " + IDENTITY_FILE);
         }
         restrictToOwner(path);
-        writeIdentity(path, file, node, file.logStore());
+        writeIdentity(FORMAT_VERSION);
     }
 
-    private static void writeIdentity(Path path, ClusterFile file, NodeEntry node, LogStoreKind logStoreKind) {
+    private void writeIdentity(String formatVersion) {
         DurableFiles.replaceFile(
                 path.resolve(IDENTITY_FILE),
-                "format_version=" + FORMAT_VERSION + "\ncluster_id=" + file.clusterId() + "\nnode_name=" + node.name()
-                        + "\nnode_id=" + node.id() + "\nlog_store=" + logStoreKind + "\n");
+                "format_version=" + formatVersion + "\ncluster_id=" + file.clusterId() + "\nnode_name=" + node.name()
+                        + "\nnode_id=" + node.id() + "\n");
     }
 
     /** The log and the tables hold the rows unencrypted. */

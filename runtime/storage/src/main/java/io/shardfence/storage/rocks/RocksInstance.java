@@ -16,7 +16,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** The options that both databases share, their error reporting, and the native objects that close with them. */
+/** The basic options of a database, its error reporting, and the native objects that close with it. */
 final class RocksInstance implements AutoCloseable {
     private static final int NEVER = 1 << 20;
 

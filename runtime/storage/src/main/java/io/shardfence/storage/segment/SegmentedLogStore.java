@@ -2,7 +2,8 @@ package io.shardfence.storage.segment;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.config.DurableFiles;
-import io.shardfence.storage.ClosableLogStore;
+import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.LogStore.RecoveredLog;
 import io.shardfence.storage.GroupCommitter;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One append-only log for all groups, in segment files that are freed oldest first. The logic thread only assigns
  * locations and keeps references to the payloads; the group-commit thread copies, checksums, writes and syncs them.
  */
-public final class SegmentedLogStore implements ClosableLogStore {
+public final class SegmentedLogStore implements LogStore, AutoCloseable {
     private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
     /** The live entries beyond which the oldest are excess. It bounds the index's memory and the time of a start. */
     private static final int MAX_ENTRY_COUNT = 2 << 20;

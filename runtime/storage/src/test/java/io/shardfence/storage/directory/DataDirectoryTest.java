@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
-import io.shardfence.config.LogStoreKind;
 import io.shardfence.config.NodeEntry;
-import io.shardfence.storage.ClosableLogStore;
 import io.shardfence.storage.TaskQueue;
-import io.shardfence.storage.rocks.RocksLogStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     private ClusterFileBuilder builder;
@@ -29,7 +28,6 @@ class DataDirectoryTest {
         builder = new ClusterFileBuilder(directory.resolve("cluster.yaml"))
                 .addNode(NodeEntry.Role.COORDINATOR, "127.0.0.1", "", 1, 2, 0)
                 .addNode(NodeEntry.Role.SERVER, "127.0.0.1", "", 3, 4, 5)
-                .setLogStore(LogStoreKind.ROCKSDB)
                 .setReplicaCount(1);
         file = builder.build();
         node = file.getNode("server-1");
@@ -61,18 +59,26 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=2", "format_version=3"));
-        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 3");
+        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=3", "format_version=4"));
+        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 4");
     }
 
-    @Test
-    void upgradesFormatVersion1AndKeepsItsLogStoreKind() throws IOException {
-        String identity = Files.readString(identityPath).replace("segmented", "rocksdb");
-        Files.writeString(identityPath, identity.replace("format_version=2", "format_version=1"));
-        DataDirectory.open(file, node).close();
-        assertThat(Files.readString(identityPath))
-                .isEqualTo(identity)
-                .contains("format_version=2", "log_store=rocksdb");
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anOlderFormatNeedsMigrationUntilItIsFinished(int version) throws IOException {
+        String identity = Files.readString(identityPath);
+        Files.writeString(identityPath, identity.replace("format_version=3", "format_version=" + version));
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            assertThat(data.needsMigration()).isTrue();
+            data.beginMigration();
+        }
+        assertThat(Files.readString(identityPath)).contains("format_version=3-migrating\n");
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            assertThat(data.needsMigration()).isTrue();
+            data.finishMigration();
+            assertThat(data.needsMigration()).isFalse();
+        }
+        assertThat(Files.readString(identityPath)).isEqualTo(identity);
     }
 
     @Test
@@ -82,11 +88,9 @@ class DataDirectoryTest {
     }
 
     @Test
-    void isLockedAndKeepsItsLogStoreKind() throws IOException {
-        Files.writeString(file.path(), Files.readString(file.save().path()).replace("rocksdb", "segmented"));
-        try (DataDirectory data = DataDirectory.open(ClusterFile.load(file.path()), node);
-                ClosableLogStore store = data.openLogStore(new TaskQueue())) {
-            assertThat(store).isInstanceOf(RocksLogStore.class);
+    void isLocked() {
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            assertThat(data.needsMigration()).isFalse();
             assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("already open");
         }
     }

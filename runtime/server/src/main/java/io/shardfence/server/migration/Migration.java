@@ -1,0 +1,57 @@
+package io.shardfence.server.migration;
+
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.env.StateStore;
+import io.shardfence.storage.StorageException;
+import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.storage.rocks.RocksStateStore;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Converts a data directory of format 1 or 2 in place, before its node starts. Each step finds in the data itself what
+ * remains to be done, so a migration that was killed continues. See journal/migration.md.
+ */
+public final class Migration {
+    private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
+    private static final int PAGE_BYTES = 16 << 20;
+    /** The node serves nobody yet. */
+    private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
+
+    private Migration() {}
+
+    public static void migrateIfNeeded(DataDirectory directory) {
+        if (!directory.needsMigration()) {
+            return;
+        }
+        LOG.info("migrating the data directory to format 3; this reads every row, and continues after a restart");
+        long startNs = System.nanoTime();
+        directory.beginMigration();
+        CallbackQueue callbacks = new CallbackQueue();
+        // Opening the state store also loads RocksDB's native library, which the conversion of the log needs.
+        try (RocksStateStore store = directory.openStateStore(callbacks)) {
+            store.setBackgroundRate(UNLIMITED_BYTES_PER_SECOND);
+            LogConversion.convertLog(directory, callbacks);
+            migrateState(store, new Pager(PAGE_BYTES, () -> callbacks.waitForCallback(store::flush)));
+        } catch (IOException e) {
+            throw new StorageException("cannot convert " + directory.getLogDirectory(), e);
+        }
+        directory.finishMigration();
+        LOG.info("migrated the data directory in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    }
+
+    static void migrateState(StateStore store, Pager pager) {
+        GenerationRemoval generations = new GenerationRemoval(store, pager);
+        generations.deleteGroupsWithoutCheckpoint();
+        for (int group : generations.listGroups()) {
+            LOG.info("migrating group {}", Groups.formatName(group));
+            generations.moveToGenerationZero(group);
+            if (group != Groups.COORDINATOR) {
+                ShardConversion.convertShard(store, group, pager);
+            }
+        }
+        pager.flush();
+    }
+}
