@@ -39,3 +39,16 @@ groups:
         expr: shardfence_longest_freeze_seconds > 15
         annotations:
           summary: A chunk on {{ $labels.instance }} serves no reads or writes. Its shard needs the coordinator leader.
+      - alert: ShardfenceReplicaDamaged
+        expr: increase(shardfence_found_damaged_replicas_total[1h]) > 0
+        annotations:
+          summary: A replica on {{ $labels.instance }} had damaged rows. Check that machine's disk and memory.
+      - alert: ShardfenceReplicasNotRepaired
+        expr: shardfence_scrub_conflicting_shards + shardfence_damaged_replicas > 0
+        for: 15m
+        annotations:
+          summary: Replicas differ without a majority, or a damaged one gets no snapshot. `shardfence scrub status` names them.
+      - alert: ShardfenceScrubOverdue
+        expr: shardfence_scrub_age_seconds > 10 * 86400
+        annotations:
+          summary: A shard's replicas have not been compared for 10 days. The scrub waits while a replica is not usable.

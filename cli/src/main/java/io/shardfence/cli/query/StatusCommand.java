@@ -114,6 +114,7 @@ public final class StatusCommand extends ClusterCommand {
         if (status.hasIdleReason()) {
             text.add("Idle:     " + Text.escapeUnprintable(status.getIdleReason()));
         }
+        text.add(ScrubText.describeScrub(status));
         if (status.getHoldsCount() == 0) {
             text.add("Holds:    none");
         } else {

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -196,6 +197,15 @@ final class RaftGroup implements Replica {
     @Override
     public boolean isAlive(int node) {
         return host.peers.isAlive(node);
+    }
+
+    @Override
+    public boolean areAllVotersUsable() {
+        return isLeader()
+                && leaderRole != null
+                && leaderRole.probes.describeMembers().getMembersList().stream()
+                        .allMatch(
+                                member -> !member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.shardfence.raft;
 
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
@@ -75,6 +76,12 @@ public final class RaftHost {
     /** Returns the bytes that precede every key of {@code group} in the state store, on each of its replicas. */
     public static byte[] getGroupPrefix(int group) {
         return StorageFormat.getGroupPrefix(group);
+    }
+
+    /** Returns a range that encloses the keys of {@code group}'s state machine, none of which is empty. */
+    public static KeyRange getGroupRange(int group) {
+        byte[] prefix = StorageFormat.getGroupPrefix(group);
+        return new KeyRange(KeyRange.createClosed(prefix, prefix).end(), StorageFormat.getGroupEnd(group));
     }
 
     public boolean hasGroup(int group) {

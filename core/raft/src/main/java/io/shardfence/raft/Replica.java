@@ -59,6 +59,9 @@ public interface Replica {
     /** Returns whether {@code node} is this node, or a member that the failure detector does not suspect. */
     boolean isAlive(int node);
 
+    /** Returns whether this replica leads, and every voter is live, caught up and has its state and free disk space. */
+    boolean areAllVotersUsable();
+
     /** Ends a pause that {@link StateMachine#prepare} began. Nothing is applied within the call. */
     void resumeApplying();
 

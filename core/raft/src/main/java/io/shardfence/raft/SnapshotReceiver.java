@@ -205,7 +205,13 @@ final class SnapshotReceiver {
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
         nodes.addAll(group.getMembers());
         nodes.addAll(group.state.contacts);
+        // In a larger group two replicas could find two sources, and discard their unusable states together.
+        boolean needsLeader = group.applier.hasState()
+                && !isBehindLog()
+                && group.getVoters().size() > 3
+                && group.getLeader() != host.nodeId;
         List<Integer> sources = nodes.stream()
+                .limit(needsLeader ? 1 : nodes.size())
                 .distinct()
                 .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
                 .toList();

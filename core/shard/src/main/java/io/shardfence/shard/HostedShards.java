@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -9,7 +10,9 @@ import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the set of shard replicas on this server equal to what the topology assigns to it. */
@@ -17,6 +20,7 @@ final class HostedShards implements StateMachine.Factory {
     private final ServerContext server;
     private final Int2ObjectLinkedOpenHashMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private Topology appliedTopology = Topology.getDefaultInstance();
+    private long closedDamagedCount;
 
     HostedShards(ServerContext server) {
         this.server = server;
@@ -24,7 +28,12 @@ final class HostedShards implements StateMachine.Factory {
 
     @Override
     public StateMachine open(int group, KeyValueStore store, Replica replica) {
-        ShardReplica shard = new ShardReplica(server, group, store, replica, () -> replicas.remove(group));
+        ShardReplica shard = new ShardReplica(
+                server,
+                group,
+                store,
+                replica,
+                () -> closedDamagedCount += replicas.remove(group).isDamaged() ? 1 : 0);
         replicas.put(group, shard);
         // After a snapshot this instance replaces one that already had its targets.
         server.env().scheduler().defer(() -> setTargetMembers(group));
@@ -38,6 +47,31 @@ final class HostedShards implements StateMachine.Factory {
 
     Collection<ShardReplica> getAll() {
         return replicas.values();
+    }
+
+    /** Damage outside every replica is in deleted rows, or in a rebuild whose replica will meet it again. */
+    void onCorruption(KeyRange range) {
+        if (Arrays.compareUnsigned(range.start(), RaftHost.getGroupPrefix(0)) < 0) {
+            throw new IllegalStateException("the node's own records in " + range + " are damaged. The data directory"
+                    + " is corrupt: move it aside and start the node with an empty one");
+        }
+        replicas.forEach((shard, replica) -> {
+            if (RaftHost.getGroupRange(shard).overlaps(range)) {
+                replica.markDamaged("a table file is damaged");
+            }
+        });
+    }
+
+    List<Integer> listDamagedShards() {
+        return replicas.keySet()
+                .intStream()
+                .filter(shard -> replicas.get(shard).isDamaged())
+                .boxed()
+                .toList();
+    }
+
+    long getDamageCount() {
+        return closedDamagedCount + listDamagedShards().size();
     }
 
     /** Returns whether {@code topology} assigns this server other shards than it has. */

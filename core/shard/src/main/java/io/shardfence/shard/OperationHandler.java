@@ -36,6 +36,7 @@ final class OperationHandler {
     private final Proposals proposals;
     private final CopySenders senders;
     private final DeferredTask flush;
+    private final StoreReads storeReads = new StoreReads();
     private ArrayDeque<PendingOperation> waiting = new ArrayDeque<>();
     private List<PendingOperation> reads = new ArrayList<>();
     private List<PendingOperation> scheduledReads = new ArrayList<>();
@@ -97,6 +98,10 @@ final class OperationHandler {
     void close() {
         closed = true;
         expireWaiting(Long.MAX_VALUE / 2);
+    }
+
+    void abortStoreReads() {
+        storeReads.abortAll();
     }
 
     private boolean isOverloaded(Operation write) {
@@ -231,11 +236,20 @@ final class OperationHandler {
                 server.replies().getReadScheduler().endStoreRead(0);
             }
         }
-        state.readRows(batch.stream().map(StoreRead::row).toList(), values -> {
-            for (int index = 0; index < batch.size(); index++) {
-                finishRead(batch.get(index), term, values.get(index));
-            }
-        });
+        state.readRows(
+                batch.stream().map(StoreRead::row).toList(),
+                storeReads.trackRead(
+                        values -> {
+                            for (int index = 0; index < batch.size(); index++) {
+                                finishRead(batch.get(index), term, values.get(index));
+                            }
+                        },
+                        () -> batch.forEach(this::abortRead)));
+    }
+
+    private void abortRead(StoreRead read) {
+        server.replies().getReadScheduler().endStoreRead(0);
+        sendResult(read.pending(), ResultCode.RESULT_CODE_NOT_LEADER);
     }
 
     /** Returns true if this replica leads in {@code term} and serves the row. Otherwise it disposes of the read. */

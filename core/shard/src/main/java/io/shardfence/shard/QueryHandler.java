@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Extent;
+import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
@@ -30,6 +31,7 @@ final class QueryHandler {
     private final ShardState state;
     private final Replica replica;
     private final OpenSnapshots snapshots;
+    private final StoreReads storeReads = new StoreReads();
     private int unconfirmedCount;
     private boolean closed;
 
@@ -73,6 +75,10 @@ final class QueryHandler {
 
     void close() {
         closed = true;
+    }
+
+    void abortStoreReads() {
+        storeReads.abortAll();
     }
 
     private void readRows(int peer, ShardQuery query, Runnable read) {
@@ -174,13 +180,21 @@ final class QueryHandler {
                 : null;
         RowSnapshot snapshot = state.openSnapshot(state.getOccupiedExtents(start, end));
         server.replies().getReadScheduler().beginStoreRead();
-        snapshot.readPage(request.getFrom(), maxKeyCount, server.rules().getMaxPageBytes(), page -> {
+        Consumer<ShardQueryReply.Builder> finish = reply -> {
             snapshot.close();
             server.replies().getReadScheduler().endStoreRead(server.rules().getMaxPageBytes());
+            respond.accept(reply);
+        };
+        Consumer<RowPage> onPage = page -> {
             List<Row> keys = page.rows().stream()
                     .map(row -> Row.newBuilder().setKey(row.getKey()).build())
                     .toList();
-            respond.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd));
-        });
+            finish.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd));
+        };
+        snapshot.readPage(
+                request.getFrom(),
+                maxKeyCount,
+                server.rules().getMaxPageBytes(),
+                storeReads.trackRead(onPage, () -> finish.accept(createReply(ResultCode.RESULT_CODE_NOT_LEADER))));
     }
 }

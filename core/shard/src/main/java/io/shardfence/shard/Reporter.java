@@ -100,6 +100,7 @@ final class Reporter {
                 .setInheritedActionCount(state.getFence().getInheritedActionCount())
                 .setRaftTerm(replica.getTerm())
                 .setReportNumber(++reportNumber)
+                .setScrub(state.getScrub())
                 .setByteCount(state.getByteCount());
         for (Copy copy : state.getCopies().getAll()) {
             CopyReport.Builder line = state.createCopyReport(copy);

@@ -19,6 +19,7 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TableReply;
@@ -67,6 +68,7 @@ public final class ServerNode implements Endpoint {
                 new ClientReplies(env),
                 new CopyScheduler(env.scheduler(), raftHost.getPacer()));
         shards = new HostedShards(server);
+        stateStore.setCorruptionListener(shards::onCorruption);
         server.replies().setLatencyListener(raftHost.getPacer()::recordLatency);
     }
 
@@ -108,6 +110,11 @@ public final class ServerNode implements Endpoint {
         return server.replies().getPendingCount();
     }
 
+    /** Returns how many replicas have been found damaged since the start. */
+    public long getDamageCount() {
+        return shards.getDamageCount();
+    }
+
     public long getSentCopyByteCount() {
         return server.copyScheduler().getSentByteCount();
     }
@@ -123,6 +130,7 @@ public final class ServerNode implements Endpoint {
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
             case TABLE_REQUEST -> onTableRequest(peer, message.getTableRequest());
             case TABLE_REPLY -> onTableReply(peer, message.getTableReply());
+            case SCRUB -> onScrubMessage(peer, message.getScrub());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {
                 coordinatorLinks.onDirectHeartbeat(peer, message.getCoordinatorHeartbeat());
@@ -202,6 +210,13 @@ public final class ServerNode implements Endpoint {
         }
     }
 
+    private void onScrubMessage(int peer, ScrubMessage message) {
+        ShardReplica shard = shards.find(message.getShard());
+        if (shard != null) {
+            shard.onScrubMessage(peer, message);
+        }
+    }
+
     private void onQuery(int peer, ShardQuery query) {
         ShardReplica shard = shards.find(query.getShard());
         if (shard != null) {
@@ -277,6 +292,7 @@ public final class ServerNode implements Endpoint {
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())
+                        .addAllDamagedShards(shards.listDamagedShards())
                         .addAllLedGroups(raftHost.describeLedGroups()),
                 raftHost.getGroups());
     }

@@ -3,11 +3,14 @@ package io.shardfence.shard;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardQuery;
@@ -22,9 +25,13 @@ import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica of one shard: it applies the log, and while it leads it passes messages to the leader's components. */
 final class ShardReplica implements StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
     private final ServerContext server;
     private final Replica replica;
     private final Runnable onClose;
@@ -40,9 +47,12 @@ final class ShardReplica implements StateMachine {
     private final CopyReceiver receiver;
     private final CopySenders senders;
     private final Reporter reporter;
+    private final ScrubReader scrubReader;
+    private final ScrubDriver scrubDriver;
     private Directive lastProposedDirective = Directive.getDefaultInstance();
     private @Nullable EntryPreparation preparation;
     private long appliedIndex;
+    private boolean damaged;
 
     ShardReplica(ServerContext server, int shard, KeyValueStore store, Replica replica, Runnable onClose) {
         this.server = server;
@@ -60,12 +70,21 @@ final class ShardReplica implements StateMachine {
         tables = new ReplicaTables(server, state, replica);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
         reporter = new Reporter(server, state, replica, senders::find);
+        scrubReader = new ScrubReader(server, state);
+        scrubDriver = new ScrubDriver(server, state, replica, proposals, scrubReader);
     }
 
     @Override
     public boolean prepare(long index, ByteString command, @Nullable Object context) {
         if (preparation == null) {
             ShardEntry entry = Proposals.getEntry(command, context);
+            if (entry.getScrubResult()
+                    .getOutvotedNodesList()
+                    .contains(server.env().nodeId())) {
+                // The entry stays unapplied, so a restart meets it again.
+                markDamaged("its rows differ from those of a majority");
+                return false;
+            }
             MissingTable table = recipientActions.needsTable(entry.getCopy())
                     ? new MissingTable(server, replica, tables, index, entry.getCopy())
                     : null;
@@ -86,6 +105,15 @@ final class ShardReplica implements StateMachine {
             case DIRECTIVE -> directiveActions.applyDirective(entry.getDirective());
             case WRITES -> applyWrites(entry.getWrites(), listener);
             case COPY -> recipientActions.applyRequest(entry.getCopy(), prepared.skipsTable());
+            case SCRUB_STEP -> {
+                scrubReader.beginStep(index, entry.getScrubStep());
+                yield true;
+            }
+            case SCRUB_RESULT -> {
+                scrubReader.cancelStep();
+                state.setScrub(entry.getScrubResult().getProgress());
+                yield true;
+            }
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
@@ -129,7 +157,7 @@ final class ShardReplica implements StateMachine {
         operations.close();
         queries.close();
         preparation = null;
-        snapshots.closeAll();
+        abortStoreReads();
         tables.cancelFetches();
         onClose.run();
     }
@@ -180,6 +208,37 @@ final class ShardReplica implements StateMachine {
         }
     }
 
+    void onScrubMessage(int peer, ScrubMessage message) {
+        if (!message.hasRequest()) {
+            scrubDriver.onAnswer(peer, message);
+            return;
+        }
+        ScrubMessage answer = scrubReader.findAnswer(message.getIndex(), replica.getAppliedIndex());
+        if (answer != null) {
+            server.send(peer, Lane.DATA, Envelope.newBuilder().setScrub(answer));
+        }
+    }
+
+    /** Stops serving, and asks the peers for a snapshot. The state is kept until one of them offers it. */
+    void markDamaged(String cause) {
+        if (!damaged) {
+            damaged = true;
+            LOG.error(
+                    "shard={} stops serving here, because {}; {}",
+                    state.getShard(),
+                    cause,
+                    replica.getMembers().size() > 1
+                            ? "it will be rebuilt from an undamaged peer"
+                            : "it has no other replica to be rebuilt from, so restore a backup");
+        }
+        replica.requestRebuild();
+        abortStoreReads();
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
     void onDisconnect(int node) {
         senders.onDisconnect(node);
     }
@@ -189,6 +248,7 @@ final class ShardReplica implements StateMachine {
         receiver.onTick(nowMs);
         snapshots.closeIdle(nowMs);
         tables.releaseTables();
+        scrubReader.onTick(nowMs);
         if (preparation != null) {
             preparation.onTick();
         }
@@ -196,6 +256,7 @@ final class ShardReplica implements StateMachine {
             senders.advanceAll();
             retryDelayedWrites();
             reporter.onTick(nowMs);
+            scrubDriver.onTick(nowMs);
         }
     }
 
@@ -231,9 +292,17 @@ final class ShardReplica implements StateMachine {
     private void resignLeadership() {
         lastProposedDirective = Directive.getDefaultInstance();
         proposals.abandonAll();
+        scrubDriver.abandonStep();
         senders.closeAll();
         operations.retryWaiting();
         receiver.retryWaiting();
+    }
+
+    private void abortStoreReads() {
+        operations.abortStoreReads();
+        queries.abortStoreReads();
+        snapshots.closeAll();
+        scrubReader.cancelStep();
     }
 
     private void retryDelayedWrites() {

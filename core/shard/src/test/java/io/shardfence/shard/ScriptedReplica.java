@@ -81,6 +81,11 @@ final class ScriptedReplica implements Replica {
     public void setTargetMembers(List<Integer> voters, int preferredLeader, long version) {}
 
     @Override
+    public boolean areAllVotersUsable() {
+        return isLeader();
+    }
+
+    @Override
     public boolean hasTargetMembers() {
         return true;
     }

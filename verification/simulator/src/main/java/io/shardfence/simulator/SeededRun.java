@@ -11,6 +11,7 @@ import io.shardfence.simulator.cluster.TriggerDetector;
 import io.shardfence.simulator.cluster.Violation;
 import io.shardfence.simulator.fault.FaultInjector;
 import io.shardfence.simulator.fault.NetworkFaults;
+import io.shardfence.simulator.invariant.ScrubInvariant;
 import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.OperatorWorkload;
@@ -50,6 +51,7 @@ public final class SeededRun {
         random = new SplittableRandom(~seed);
         ClusterShape shape = ClusterShape.drawShape(random, maxChunkCount);
         simulation = new Simulation(seed, shape, rules, (int) Draws.drawLogUniform(random, 8, 100));
+        simulation.getCluster().addObserver(new ScrubInvariant());
     }
 
     /** Gives access to the cluster before {@link #run}, for example to add a tracer. */

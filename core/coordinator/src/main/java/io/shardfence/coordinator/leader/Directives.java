@@ -23,6 +23,7 @@ final class Directives {
                 .setInheritedActionCount(context.inheritedActionCount())
                 .setCoordinatorNode(context.env().nodeId())
                 .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
+                .setScrubRequestCount(context.state().getScrubRequestCount())
                 .setChunkCount(topology.getChunkCount())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));

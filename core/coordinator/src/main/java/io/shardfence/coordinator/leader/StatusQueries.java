@@ -77,6 +77,7 @@ record StatusQueries(
                 .setUnavailableShardCount(unavailableCount)
                 .addAllProblems(health.describeProblems(impaired))
                 .setProblemCount(impaired.size())
+                .setScrub(new ScrubQueries(context).describeScrub())
                 .setClusterId(state.getClusterId());
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isReachable(node.getId()))

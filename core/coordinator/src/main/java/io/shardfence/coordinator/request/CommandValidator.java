@@ -66,6 +66,7 @@ final class CommandValidator {
             }
             case REMOVE_RULE -> checkName("rule", command.getRemoveRule().getRule());
             case CHANGE_NODE -> checkNodeChange(command.getChangeNode());
+            case START_SCRUB -> {}
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);
             case BEGIN_RESTORE -> {

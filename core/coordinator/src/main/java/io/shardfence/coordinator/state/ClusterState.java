@@ -56,6 +56,7 @@ public final class ClusterState implements CoordinatorView {
     private boolean initialized;
     private long actionCount;
     private boolean rolledBack;
+    private long scrubRequestCount;
 
     private ClusterState(StateContext context, CoordinatorCheckpoint checkpoint) {
         this.context = context;
@@ -64,6 +65,7 @@ public final class ClusterState implements CoordinatorView {
         initialized = checkpoint.getTimeUs() != 0;
         actionCount = checkpoint.getActionCount();
         rolledBack = checkpoint.getRolledBack();
+        scrubRequestCount = checkpoint.getScrubRequestCount();
         clusterId = checkpoint.getClusterId();
         settings = checkpoint.getSettings();
         copyRate = checkpoint.getCopyRate();
@@ -123,6 +125,7 @@ public final class ClusterState implements CoordinatorView {
                 .setActionCount(actionCount)
                 .setRolledBack(rolledBack)
                 .setCopyRate(copyRate)
+                .setScrubRequestCount(scrubRequestCount)
                 .setRestore(restores.getRecord())
                 .setCommandCount(commands.getCount())
                 .setSettings(settings)
@@ -182,6 +185,12 @@ public final class ClusterState implements CoordinatorView {
                             : schedule);
         }
         settings = merged.build();
+        context.listener.onSettingsChanged();
+        return Outcomes.createOk().build();
+    }
+
+    Outcome startScrub() {
+        scrubRequestCount++;
         context.listener.onSettingsChanged();
         return Outcomes.createOk().build();
     }
@@ -251,6 +260,10 @@ public final class ClusterState implements CoordinatorView {
     /** Returns whether this state is known to be older than what shards have acted on. That is permanent. */
     public boolean isRolledBack() {
         return rolledBack;
+    }
+
+    public long getScrubRequestCount() {
+        return scrubRequestCount;
     }
 
     public String getClusterId() {

@@ -206,6 +206,7 @@ public final class CommandActions {
                 state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);
             case ABANDON_RESTORE ->
                 state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
+            case START_SCRUB -> state.startScrub();
             case STEP_DOWN, TRUST_DISKS -> Outcomes.createOk().build();
             case KIND_NOT_SET ->
                 throw new IllegalStateException(

@@ -14,6 +14,6 @@ public interface StateListener {
     /** A stop or abort that was draining has its definite outcome. */
     default void onDrainEnded() {}
 
-    /** The settings or the restore token have changed, which every directive carries. */
+    /** The settings, the restore token or the count of scrub requests have changed, which every directive carries. */
     default void onSettingsChanged() {}
 }

@@ -63,6 +63,16 @@ public class ShardRules {
         return 8192;
     }
 
+    /** Returns the time over which a pass of the scrub is spread. */
+    public long getScrubPeriodMs() {
+        return 7 * 24 * 3_600_000L;
+    }
+
+    /** Returns how many pages a step of the scrub compares, for which each replica keeps a storage snapshot. */
+    public int getScrubPageCount() {
+        return 128;
+    }
+
     /** Returns the size at which a batch of a copy or a page of a snapshot ends. */
     public int getMaxPageBytes() {
         return 256 << 10;

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredCopy;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here only reads.
+ * it, in log order; everything public here but {@link #setScrub} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -36,6 +37,7 @@ public final class ShardState {
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
+    private ScrubProgress scrub;
     private boolean checkpointChanged;
     private long savedEvictionBound;
 
@@ -58,6 +60,7 @@ public final class ShardState {
         }
         mapVersion = checkpoint.getMapVersion();
         fence = checkpoint.getFence();
+        scrub = checkpoint.getScrub();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getDroppedTableCopiesList().forEach(copies::recordDroppedTables);
         for (StoredCopy storedCopy : checkpoint.getCopiesList()) {
@@ -77,6 +80,7 @@ public final class ShardState {
             savedEvictionBound = writeRecords.getEvictionBound();
             ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder()
                     .setFence(fence)
+                    .setScrub(scrub)
                     .setMapVersion(mapVersion)
                     .setEvictionBound(savedEvictionBound);
             copies.saveCheckpoint(checkpoint);
@@ -96,6 +100,16 @@ public final class ShardState {
     /** Returns the last directive applied, without its copies. */
     public Directive getFence() {
         return fence;
+    }
+
+    public ScrubProgress getScrub() {
+        return scrub;
+    }
+
+    /** Only an applied entry may call it. */
+    public void setScrub(ScrubProgress progress) {
+        markCheckpointChanged();
+        scrub = progress;
     }
 
     public ChunkSpace getSpace() {

@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.NodeSummary;
+import io.shardfence.protocol.wire.ScrubStatus;
 import io.shardfence.protocol.wire.ShardSummary;
 import io.shardfence.protocol.wire.ShardsReply;
 import io.shardfence.protocol.wire.StatusReply;
@@ -31,6 +32,7 @@ public final class ClusterMetrics {
         metrics.addGauge("moves_in_flight", "Moves that hold a slot.", status.getMovesInFlight());
         metrics.addCounter("moves_committed", "Moves committed.", (double) status.getMovesCommitted());
         metrics.addCounter("moved_bytes", "Bytes of committed moves.", (double) status.getBytesMoved());
+        addScrubMetrics(metrics, status.getScrub(), status.getTimeUs());
         for (Hold hold : status.getHoldsList()) {
             metrics.addGauge(
                     "hold_age_seconds",
@@ -96,6 +98,24 @@ public final class ClusterMetrics {
                 labels);
         metrics.addGauge(
                 owner + "_waiting", "1 while the " + owner + " names a reason to wait.", isWaiting ? 1 : 0, labels);
+    }
+
+    private static void addScrubMetrics(MetricSet metrics, ScrubStatus scrub, long nowUs) {
+        metrics.addGauge(
+                "scrub_age_seconds",
+                "The longest time since a shard completed a pass of the scrub, or began its first.",
+                scrub.hasOldestPassTimeUs() ? Math.max(0, nowUs - scrub.getOldestPassTimeUs()) / 1e6 : 0);
+        metrics.addCounter(
+                "scrub_outvoted_replicas", "Replicas that differed from a majority, and were rebuilt.", (double)
+                        scrub.getOutvotedReplicaCount());
+        metrics.addGauge(
+                "scrub_conflicting_shards",
+                "Shards whose replicas differ without a majority.",
+                scrub.getConflictingShardCount());
+        metrics.addGauge(
+                "damaged_replicas",
+                "Replicas with damaged rows that wait for a snapshot.",
+                scrub.getDamagedReplicaCount());
     }
 
     private static void addSpareReplicas(MetricSet metrics, int group, int spareCount) {

@@ -58,6 +58,10 @@ public final class NodeMetrics {
         metrics.addCounter(
                 "copy_sent_bytes", "Copy bytes that this server sent, those of aborted moves included.", (double)
                         server.getSentCopyByteCount());
+        metrics.addCounter(
+                "found_damaged_replicas",
+                "Replicas on this server that had a damaged table file, or that the scrub outvoted.",
+                (double) server.getDamageCount());
         long frozenMs = server.getShardViews().stream()
                 .filter(ShardView::leader)
                 .flatMap(view -> view.state().getCopies().getAll().stream())

@@ -4,6 +4,8 @@ import io.shardfence.shard.state.ShardRules;
 
 /** The production rules of a shard, with the size limits of a {@link ClusterShape}. */
 public class ShapedShardRules extends ShardRules {
+    public static final long SHORT_SCRUB_PERIOD_MS = 3_000;
+
     private final ClusterShape shape;
 
     public ShapedShardRules(ClusterShape shape) {
@@ -33,6 +35,16 @@ public class ShapedShardRules extends ShardRules {
     @Override
     public int getMaxRecentChangeCount() {
         return hasSmallPages() ? shape.maxPageBytes() / 16 : super.getMaxRecentChangeCount();
+    }
+
+    @Override
+    public long getScrubPeriodMs() {
+        return hasSmallPages() ? SHORT_SCRUB_PERIOD_MS : super.getScrubPeriodMs();
+    }
+
+    @Override
+    public int getScrubPageCount() {
+        return hasSmallPages() ? 2 : super.getScrubPageCount();
     }
 
     private boolean hasSmallPages() {

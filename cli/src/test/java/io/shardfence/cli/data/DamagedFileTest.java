@@ -1,0 +1,128 @@
+package io.shardfence.cli.data;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.protocol.wire.ShardSummary;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Flips bytes in the table files of running servers. */
+class DamagedFileTest {
+    private static final int ROW_COUNT = 2_000;
+    private static final int RANDOM_BYTES_PER_ROW = 3_000;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(layout ->
+            layout.setShardCount(2).setChunkCount(2).setInitialShardCount(1).setStopped(true));
+
+    @Test
+    void readsAndTheScrubFindDamageAndTheReplicasAreRebuilt() throws IOException {
+        Map<String, String> rows = createIncompressibleRows();
+        TestRows.writeRows(cluster, rows);
+        // A reshard puts the rows into table files of their own, and leaves no block in a cache.
+        cluster.runCli("reshard", "--id", "job", "--range", "0%..100%", "--to", "1")
+                .expectExitCode(0);
+        cluster.runCli("start").expectExitCode(0);
+        TestCluster.waitUntil(
+                "the reshard ends", () -> cluster.getAdmin().getStatus().getActiveJobsCount() == 0);
+        ShardSummary shard = cluster.getAdmin().getShards().getShards(1);
+        String leader = shard.getLeader();
+
+        Path readFile = damageIngestedFile(leader);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+        waitUntilRepaired(leader, readFile);
+
+        String follower = shard.getReplicasList().stream()
+                .filter(name -> !name.equals(leader))
+                .filter(name ->
+                        !name.equals(cluster.getAdmin().getShards().getShards(1).getLeader()))
+                .findFirst()
+                .orElseThrow();
+        runScrub();
+        cluster.killNode(follower);
+        Path scrubbedFile = damageIngestedFile(follower);
+        cluster.getLocalCluster().startNode(follower);
+        runScrub();
+        waitUntilRepaired(follower, scrubbedFile);
+
+        runScrub();
+        assertThat(Stream.of(leader, follower)).allMatch(this::hasFoundDamageOnce);
+        assertThat(cluster.runCli("scrub", "status").expectExitCode(0).out()).contains("the oldest pass was");
+        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+    }
+
+    private static Map<String, String> createIncompressibleRows() {
+        Random random = new Random(1);
+        Map<String, String> rows = new TreeMap<>();
+        byte[] bytes = new byte[RANDOM_BYTES_PER_ROW];
+        for (int index = 0; index < ROW_COUNT; index++) {
+            random.nextBytes(bytes);
+            rows.put("key" + index, Base64.getEncoder().encodeToString(bytes));
+        }
+        return rows;
+    }
+
+    private void runScrub() {
+        cluster.runCli("scrub", "start").expectExitCode(0);
+        TestCluster.waitUntil(
+                "the scrub ends",
+                () -> cluster.getAdmin().getStatus().getScrub().getPendingShardCount() == 0);
+    }
+
+    private void waitUntilRepaired(String node, Path damagedFile) {
+        TestCluster.waitUntil("the damaged file is deleted", () -> !Files.exists(damagedFile));
+        TestCluster.waitUntil(
+                "every replica is usable", () -> cluster.getAdmin().getStatus().getProblemCount() == 0);
+        assertThat(hasFoundDamageOnce(node)).isTrue();
+    }
+
+    private boolean hasFoundDamageOnce(String node) {
+        return cluster.sendGet(node, "/metrics").body().contains("\nshardfence_found_damaged_replicas_total 1");
+    }
+
+    private Path damageIngestedFile(String node) throws IOException {
+        TestCluster.waitUntil(
+                "a file is ingested", () -> !listIngestedFiles(node).isEmpty());
+        Path path = listIngestedFiles(node).get(0);
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(file.length() / 2);
+            int value = file.read();
+            file.seek(file.length() / 2);
+            file.write(~value);
+        }
+        return path;
+    }
+
+    private List<Path> listIngestedFiles(String node) throws IOException {
+        List<Path> paths = new ArrayList<>();
+        try (Stream<Path> files =
+                Files.list(cluster.getDirectory().resolve("data").resolve(node).resolve("state"))) {
+            for (Path path :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                try {
+                    // Part of the name of a property, whose prefix is compressed away.
+                    if (Files.readString(path, ISO_8859_1).contains("ternal_sst_file")) {
+                        paths.add(path);
+                    }
+                } catch (NoSuchFileException e) {
+                    // A compaction has replaced it.
+                }
+            }
+        }
+        return paths;
+    }
+}

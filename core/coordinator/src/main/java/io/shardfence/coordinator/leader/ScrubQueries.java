@@ -1,0 +1,86 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.ScrubProgress;
+import io.shardfence.protocol.wire.ScrubStatus;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Describes the scrub and the damaged replicas, from the shards' reports and the servers' heartbeats. */
+record ScrubQueries(LeaderContext context) {
+    private static final int MAX_PROBLEM_COUNT = 10;
+
+    ScrubStatus describeScrub() {
+        Topology topology = context.state().getTopology();
+        Map<Integer, List<Integer>> damagedNodesByShard = new TreeMap<>();
+        for (NodeInfo node : topology.getNodesList()) {
+            for (int shard : context.liveness().getRecentHeartbeat(node.getId()).getDamagedShardsList()) {
+                damagedNodesByShard
+                        .computeIfAbsent(shard, unused -> new ArrayList<>())
+                        .add(node.getId());
+            }
+        }
+        ScrubStatus.Builder status = ScrubStatus.newBuilder();
+        for (ShardInfo shard : topology.getShardsList()) {
+            addDamage(status, shard, damagedNodesByShard.getOrDefault(shard.getId(), List.of()));
+            if (shard.getReplicasCount() > 1) {
+                addProgress(
+                        status,
+                        shard.getId(),
+                        context.reports().getReport(shard.getId()).getScrub());
+            }
+        }
+        return status.build();
+    }
+
+    private void addDamage(ScrubStatus.Builder status, ShardInfo shard, List<Integer> damagedNodes) {
+        boolean hasSource = shard.getReplicasList().stream()
+                .anyMatch(node ->
+                        !damagedNodes.contains(node) && context.liveness().isReachable(node));
+        String remedy = "no other replica is reachable to rebuild it from; start one";
+        if (hasSource) {
+            remedy = "it is rebuilt from a peer";
+        } else if (damagedNodes.containsAll(shard.getReplicasList())) {
+            remedy = "there is no undamaged replica to rebuild it from; restore a backup";
+        }
+        for (int node : damagedNodes) {
+            status.setDamagedReplicaCount(status.getDamagedReplicaCount() + 1);
+            addProblem(
+                    status,
+                    "shard " + shard.getId() + " is damaged on "
+                            + context.liveness().getNodeName(node) + ", and " + remedy);
+        }
+    }
+
+    private void addProgress(ScrubStatus.Builder status, int shard, ScrubProgress progress) {
+        boolean pending = progress.getRequested()
+                || progress.getRequestCount() != context.state().getScrubRequestCount();
+        status.setShardCount(status.getShardCount() + 1)
+                .setPendingShardCount(status.getPendingShardCount() + (pending ? 1 : 0))
+                .setComparedByteCount(status.getComparedByteCount() + progress.getByteCount())
+                .setOutvotedReplicaCount(status.getOutvotedReplicaCount() + progress.getOutvotedCount());
+        long timeUs = progress.getCompletionTimeUs() != 0 ? progress.getCompletionTimeUs() : progress.getStartTimeUs();
+        if (timeUs != 0 && (!status.hasOldestPassTimeUs() || timeUs < status.getOldestPassTimeUs())) {
+            status.setOldestPassTimeUs(timeUs);
+        }
+        if (progress.getConflictCount() + progress.getCompletedConflictCount() > 0) {
+            status.setConflictingShardCount(status.getConflictingShardCount() + 1);
+            addProblem(
+                    status,
+                    "the replicas of shard " + shard + " differ after position "
+                            + HexFormat.of().toHexDigits(progress.getConflictPosition())
+                            + " without a majority; nothing was discarded, and reads depend on which one leads");
+        }
+    }
+
+    private static void addProblem(ScrubStatus.Builder status, String problem) {
+        if (status.getProblemsCount() < MAX_PROBLEM_COUNT) {
+            status.addProblems(problem);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.shardfence.shard.state;
+
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ScrubDigest;
+import io.shardfence.protocol.wire.ScrubStep;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Digests the rows of one scrub step as of its creation. Equal replicas have equal pages, and so equal digests. */
+public final class ScrubScan implements AutoCloseable {
+    private final ScrubStep step;
+    private final RowSnapshot rows;
+    private final ScrubDigest.Builder digest = ScrubDigest.newBuilder();
+    private @Nullable RowCursor cursor;
+    private int pageCount;
+
+    public ScrubScan(ShardState state, ScrubStep step) {
+        this.step = step;
+        cursor = step.getFrom();
+        List<Extent> extents = state.ownership.getOwnedExtents(
+                state.getSpace().getChunk(step.getFrom().getPosition()), Integer.MAX_VALUE);
+        if (extents.size() > step.getExtentCount()) {
+            digest.setNext(StoreKeys.createCursor(
+                    state.getSpace(), extents.get(step.getExtentCount()).start()));
+            extents = extents.subList(0, step.getExtentCount());
+        }
+        digest.setHash(extents.stream()
+                .flatMap(extent -> List.of(extent.start(), extent.end()).stream())
+                .toList()
+                .hashCode());
+        rows = state.openSnapshot(extents);
+    }
+
+    /** Returns null while pages remain. */
+    public @Nullable ScrubDigest findDigest() {
+        if (cursor == null) {
+            return digest.build();
+        }
+        return pageCount < step.getPageCount()
+                ? null
+                : digest.clone().setNext(cursor).build();
+    }
+
+    public long getByteCount() {
+        return digest.getByteCount();
+    }
+
+    /** {@code onRead} never runs within the call, nor after {@link #close}. */
+    public void readPage(Runnable onRead) {
+        rows.readPage(Objects.requireNonNull(cursor), Integer.MAX_VALUE, step.getPageBytes(), page -> {
+            long byteCount = 0;
+            for (Row row : page.rows()) {
+                byteCount += ChunkSamples.getRowBytes(
+                        row.getKey().size(), row.getValue().size());
+            }
+            digest.setByteCount(digest.getByteCount() + byteCount)
+                    .setHash(digest.getHash()
+                            + BatchChecksum.computeChecksum(
+                                    CopyBatch.newBuilder().addAllRows(page.rows())));
+            cursor = findNextCursor(page);
+            pageCount++;
+            onRead.run();
+        });
+    }
+
+    /** The cursor is stored and reported, so it has a user's key only within a tag, whose rows share a position. */
+    private static @Nullable RowCursor findNextCursor(RowPage page) {
+        RowCursor next = page.next();
+        if (next == null) {
+            return null;
+        }
+        Row last = page.rows().get(page.rows().size() - 1);
+        return Positions.hashKey(last.getKey()) == next.getPosition()
+                ? next
+                : next.toBuilder().clearKey().build();
+    }
+
+    @Override
+    public void close() {
+        rows.close();
+    }
+}

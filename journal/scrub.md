@@ -1,0 +1,46 @@
+# The scrub, and what a replica does about damage
+
+## Problem
+
+An archive's rows are written once and may not be read for years. Nothing read them, so damage could accumulate on all three replicas unseen, and
+nothing compared replicas, so a row that was wrong under a valid checksum (bad memory, a defect) stayed wrong. A checksum failure stopped the whole server,
+and the remedy was to empty its disk: 840 GiB of copying for one block.
+
+## Comparing
+
+| Option | Verdict |
+|---|---|
+| Each replica only verifies its files' checksums | Needs no protocol, but misses every difference between replicas. |
+| A digest that each write updates | A write would have to read the row that it replaces, and the digest says nothing of what is on the disk. |
+| Digest a whole shard at one log entry | The storage snapshot would pin overwritten rows for hours, and a restart would lose the work. |
+| **Digest a step of 32 MiB at a log entry** | Chosen. A snapshot lives for well under a second on an idle disk, and the cursor is replicated. |
+
+A step was first going to be a run of chunks chosen by their estimated sizes. But one `{tag}` can make a chunk of any size. A step is therefore a number of
+pages from a row cursor, and the cursor at which it ends is part of the digest. The page size is in the entry.
+
+Digests travel as messages that the leader polls for, not as entries: a lost message or a restart then needs no timeout, only "abandoned".
+
+## Acting on a difference
+
+The first plan had the leader tell the differing replica to rebuild. A request for a rebuild lives in memory, so a restart before the snapshot's offer
+would have put the wrong rows back in service for a week. Now the verdict is a log entry that the outvoted replica refuses to apply. That is durable without
+a new record, because each restart meets the entry again, and any snapshot that it accepts lies after it.
+
+The first version named one replica in each verdict, so that two would never discard their states together. A test with two equally wrong replicas of five
+showed the mistake: the first took its snapshot from the second, which was the leader, and it took four verdicts instead of two. Now a verdict names all
+of the minority, none of which can then send a snapshot. They stay one at a time because, in a group of more than three voters, a replica that still has its state asks
+only the leader. With three voters, two such replicas have only one source anyway.
+
+Every voter must answer. With two of three, a difference could not be decided, and agreement would leave the third unchecked while the pass claimed otherwise.
+
+## Damage under a checksum
+
+The store reports the key range of the file, and never completes the call that met it. Reads count against a limit for the whole server, 16 MiB of expected
+values, so a few lost reads would have blocked all later ones. Each replica now tracks its calls and aborts them on damage. The same leak existed whenever a replica
+closed with reads in flight, because its store then drops their callbacks.
+
+This request for a rebuild is deliberately not durable. If every replica is damaged, a restart is the only way to read the remaining rows, and for the same reason
+no scheduled step runs for 10 minutes after a start. A shard with one replica is not scrubbed: the scrub could only turn one unread bad block into an outage.
+
+Repairing only the damaged file's range from a peer would copy 32 MiB instead of a shard. It needs the peer's rows at exactly the replica's applied index, which is a
+second snapshot protocol. It was left out, because damage is rare and a rebuild is well tested.
