@@ -8,6 +8,7 @@ import static io.shardfence.model.Specification.RECOVERY_WITH_FIVE_NODES;
 import static io.shardfence.model.Specification.RECOVERY_WITH_FOUR_NODES;
 import static io.shardfence.model.Specification.RESTORE;
 import static io.shardfence.model.Specification.ROLLBACK;
+import static io.shardfence.model.Specification.REBUILD;
 import static io.shardfence.model.Specification.TABLES;
 
 /**
@@ -43,6 +44,8 @@ enum Bounds {
             RECOVERY_WITH_FOUR_NODES,
             "hasRemovedVoter = true; changesMembership = true; maxProposals = 2; maxRestarts = 2; maxTerm = 2;"
                     + " maxCampaigns = 1; campaigners = 6"),
+    LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
+    REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true; maxIndex = 2; maxCrashes = 2"),
     COMMITTED_FILES(TABLES, "maxDiskLosses = 1"),
     DROPPED_FILES(TABLES, "commitsCopy = false; dropsCopy = true; fileCount = 1; maxDiskLosses = 1; maxCrashes = 2"),
     TWO_DONOR_LEADERS(TABLES, "hasTwoDonorLeaders = true"),

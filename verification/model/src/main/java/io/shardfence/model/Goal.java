@@ -15,6 +15,8 @@ enum Goal {
     ABORT_DRAINS_MOVE(Bounds.DRAIN, "AbortDrainsMove"),
     RECOVERED_REPLICA_LEADS(Bounds.THREE_VOTERS, "RecoveredReplicaLeads"),
     RECOVERY_FOLLOWS_MEMBERSHIP(Bounds.REPLICA_REPLACEMENT, "RecoveryFollowsMembership"),
+    REPLICA_WITHOUT_STATE_COMMITS(Bounds.LAGGING_REPLICAS, "ReplicaWithoutStateCommits"),
+    LOST_DISK_IS_REBUILT(Bounds.LAGGING_REPLICAS, "LostDiskIsRebuilt"),
     FILE_IS_FETCHED(Bounds.COMMITTED_FILES, "FileIsFetched"),
     FILE_IS_SKIPPED(Bounds.DROPPED_FILES, "FileIsSkipped"),
     REPLICA_IS_REBUILT(Bounds.COMMITTED_FILES, "ReplicaIsRebuilt"),

@@ -9,6 +9,7 @@ enum Specification {
     PROTOCOL_LIVENESS("explore.pml", "LIVENESS"),
     RECOVERY_WITH_FOUR_NODES("recovery.pml", "NODES 4"),
     RECOVERY_WITH_FIVE_NODES("recovery.pml", "NODES 5"),
+    REBUILD("rebuild.pml", "REPLICAS 3"),
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     ROLLBACK("rollback.pml", "ACTIONS 4"),
