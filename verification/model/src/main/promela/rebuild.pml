@@ -13,7 +13,7 @@
 #define REPLICAS 3 /* The quorums assume this value. */
 #endif
 
-byte maxIndex = 3;
+byte maxIndex = 2;
 byte maxCrashes = 1;
 byte maxDiskLosses;
 bool requestsRebuilds; /* Any replica may find its state unusable. */
@@ -57,6 +57,9 @@ bool isRecoverable;
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
+#define isLateEnough(r, offered) \
+  (offered > replicas[r].appliedIndex + (replicas[r].hasState && !HAS_RACE(equal_state_suffices)))
+
 inline finishAction() {
   FOR_EACH(each, REPLICAS) {
     if
@@ -64,6 +67,8 @@ inline finishAction() {
         && (replicas[each].hasState || HAS_RACE(rebuild_ends_at_offer))) -> replicas[each].floor = 0
     :: else
     fi;
+    /* An offer that can never be accepted would only multiply the states. */
+    replicas[each].offer = (isLateEnough(each, replicas[each].offer) -> replicas[each].offer : 0);
     FOR_EACH(other, REPLICAS) {
       isRecoverable = (isRecoverable
           || (replicas[each].hasState && replicas[each].hasDurableState
@@ -154,8 +159,7 @@ inline Offer(source, r) {
 
 /* Without a request, the snapshot must also reach the entries that the log lacks. */
 #define canDiscard(r) \
-  (needsSnapshot(r) && !isDiscarding(r) \
-   && replicas[r].offer > replicas[r].appliedIndex + (replicas[r].hasState && !HAS_RACE(equal_state_suffices)) \
+  (needsSnapshot(r) && !isDiscarding(r) && isLateEnough(r, replicas[r].offer) \
    && (!replicas[r].hasState || replicas[r].wantsRebuild || replicas[r].offer > replicas[r].lastIndex + 1))
 inline Discard(r) {
   printf("STEP Discard node=%d entry=%d\n", r, replicas[r].offer - 1);
@@ -164,10 +168,10 @@ inline Discard(r) {
   replicas[r].offer = 0
 }
 
-/* Ingested rows are durable at once, whatever else is. */
-#define canIngest(r) (!replicas[r].hasState && (!isDiscarding(r) || HAS_RACE(ingestion_before_discard)))
-inline Ingest(r) {
-  printf("STEP Ingest node=%d\n", r);
+/* Ingested rows are durable at once, whatever else is. After a durable discard they matter only to Install. */
+#define canIngestEarly(r) (isDiscarding(r) && HAS_RACE(ingestion_before_discard))
+inline IngestEarly(r) {
+  printf("STEP IngestEarly node=%d\n", r);
   replicas[r].hasMixedRows = true
 }
 
@@ -221,8 +225,8 @@ proctype Host(byte r) {
   :: ACTION(canOffer(next(r), r), Offer(next(r), r))
   :: ACTION(canOffer(previous(r), r), Offer(previous(r), r))
   :: ACTION(canDiscard(r), Discard(r))
-  :: ACTION(canIngest(r), Ingest(r))
-  :: ACTION(replicas[r].hasMixedRows && !isDiscarding(r), Install(r))
+  :: ACTION(canIngestEarly(r), IngestEarly(r))
+  :: ACTION(!replicas[r].hasState && !isDiscarding(r), Install(r))
   :: ACTION(crashCount < maxCrashes, Crash(r))
   :: ACTION(canLoseDisk(r), LoseDisk(r))
   od

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class IncomingSnapshot {
     private static final long PULL_INTERVAL_MS = 250;
     private static final long NO_SPACE_DELAY_MS = 1_000;
-    /** After this long without progress, writes are no longer slowed, and other rebuilds go first. */
-    private static final long STALL_TIMEOUT_MS = 5_000;
+    /** After this long without progress, slowing writes would not help the transfer. */
+    private static final long THROTTLE_TIMEOUT_MS = 1_000;
+    /** After this long without progress, other rebuilds go first. */
+    private static final long STALL_TIMEOUT_MS = 60_000;
 
     private static final long MIN_SILENCE_TIMEOUT_MS = 10_000;
-    /** Of the write budget: what the log may take at once, and what it may take in step with the transfer. */
-    private static final double INITIAL_WRITE_FRACTION = 0.25;
 
-    private static final double GRADUAL_WRITE_FRACTION = 0.5;
+    static final long URGENCY_DURATION_MS = 1_000;
 
     private final RaftGroup group;
     private final HostContext host;
@@ -32,7 +32,9 @@ final class IncomingSnapshot {
     private final long sessionId;
     private final long startTimeMs;
     private final ArrayDeque<ArrivingTable> tables = new ArrayDeque<>();
+    private final @Nullable WriteAllowance allowance;
     private RaftRebuild record;
+    private boolean urgent;
     private long sequence;
     private long failedTableId;
     private long lastReceivedByteCount;
@@ -52,6 +54,9 @@ final class IncomingSnapshot {
         startTimeMs = host.getNowMs();
         lastProgressMs = startTimeMs;
         lastHeardMs = startTimeMs;
+        allowance = record.getRowByteCount() == 0
+                ? null
+                : new WriteAllowance(getWriteBudgetBytes(), record.getRowByteCount(), record.getIngestedByteCount());
     }
 
     long getReceivedByteCount() {
@@ -71,13 +76,9 @@ final class IncomingSnapshot {
 
     /** Returns whether the log, at its present pace, would exceed the budget of either disk before the transfer ends. */
     boolean isOutrunByWrites() {
-        if (record.getRowByteCount() == 0 || isStalled()) {
-            return false;
-        }
-        double receivedFraction = (double) getReceivedByteCount() / record.getRowByteCount();
-        long budgetBytes = Math.min(record.getWriteBudgetBytes(), host.budget.backlogBytes());
-        return group.log.getUnappliedBytes()
-                > budgetBytes * (INITIAL_WRITE_FRACTION + GRADUAL_WRITE_FRACTION * receivedFraction);
+        return allowance != null
+                && host.getNowMs() - lastProgressMs < THROTTLE_TIMEOUT_MS
+                && group.log.getUnappliedBytes() > allowance.getAllowedBytes();
     }
 
     RebuildWait getWait() {
@@ -117,6 +118,14 @@ final class IncomingSnapshot {
             lastProgressMs = host.getNowMs();
         }
         lastReceivedByteCount = receivedByteCount;
+        if (allowance != null) {
+            long loggedBytes = group.log.getUnappliedBytes();
+            allowance.recordProgress(receivedByteCount, loggedBytes, getWriteBudgetBytes());
+            urgent |= loggedBytes > allowance.getAllowedBytes() / 2;
+        }
+        if (urgent && !isStalled()) {
+            host.pacer.suspendControl(URGENCY_DURATION_MS);
+        }
         if (host.getNowMs() >= nextPullMs) {
             sendPull();
         }
@@ -126,6 +135,10 @@ final class IncomingSnapshot {
     void close() {
         tables.forEach(ArrivingTable::discard);
         tables.clear();
+    }
+
+    private long getWriteBudgetBytes() {
+        return Math.min(record.getWriteBudgetBytes(), host.budget.backlogBytes());
     }
 
     private void ingestTables() {
@@ -159,7 +172,7 @@ final class IncomingSnapshot {
                         .setSequence(++sequence)
                         .setNextKey(record.getNextKey())
                         .setReceivedByteCount(getReceivedByteCount())
-                        .setFailedTableId(failedTableId));
+                        .setUrgent(urgent && !isStalled()).setFailedTableId(failedTableId));
         group.send(
                 record.getSource(), group.getAppendLane(), group.createMessage().setSnapshotRequest(request));
     }

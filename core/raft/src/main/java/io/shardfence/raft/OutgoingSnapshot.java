@@ -106,6 +106,9 @@ final class OutgoingSnapshot {
             if (previous == null || previous.getReceivedByteCount() != pull.getReceivedByteCount()) {
                 lastProgressMs = lastHeardMs;
             }
+            if (pull.getUrgent()) {
+                host.pacer.suspendControl(IncomingSnapshot.URGENCY_DURATION_MS);
+            }
             lastPull = pull;
             deleteUnneededTables(pull);
             exportNextTable();

@@ -43,6 +43,7 @@ final class SnapshotReceiver {
     private int attemptCount;
     private long requestStartMs;
     private long lastHeardMs;
+    private long priorityEndMs = Long.MIN_VALUE;
     private long nextRequestMs = Long.MIN_VALUE;
 
     private enum Phase {
@@ -180,9 +181,15 @@ final class SnapshotReceiver {
     /** Large snapshots arrive one after the other, which keeps the log that each accumulates short. */
     private long getMaxRowByteCount() {
         long tableBytes = host.budget.tableBytes();
-        boolean busy = group.applier.hasState()
-                && countActiveReceivers(other -> other.record.getRowByteCount() > tableBytes) > 0;
+        boolean busy = countActiveReceivers(other -> other.record.getRowByteCount() > tableBytes) > 0
+                || (group.applier.hasState()
+                        && host.groups.values().stream().anyMatch(other -> other.snapshotReceiver.hasPriority()));
         return busy ? tableBytes : Long.MAX_VALUE;
+    }
+
+    /** A replica whose transfer was abandoned goes before one that would have to discard its state too. */
+    private boolean hasPriority() {
+        return !group.applier.hasState() && host.getNowMs() < priorityEndMs;
     }
 
     private boolean hasFreeSlot() {
@@ -323,6 +330,7 @@ final class SnapshotReceiver {
                     group.id,
                     record.getSource());
             host.hitProbe(RaftProbe.SNAPSHOT_ABANDONED);
+            priorityEndMs = host.getNowMs() + OFFER_TIMEOUT_MS;
         }
         endTransfer(Phase.IDLE);
     }

@@ -231,7 +231,7 @@ final class Download {
     }
 
     private void beginReceiving() {
-        if (!files.create(table)) {
+        if (!files.create(table, fetches.stream().allMatch(fetch -> fetch.label == null))) {
             finishWithoutSpace();
             return;
         }

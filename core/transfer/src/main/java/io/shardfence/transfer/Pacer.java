@@ -38,6 +38,7 @@ public final class Pacer {
     private final Map<LatencyKind, LatencyMonitor> monitors = new EnumMap<>(LatencyKind.class);
     private LongConsumer rateListener = rate -> {};
     private double rateLimit = Double.POSITIVE_INFINITY;
+    private long suspendedUntilMs = Long.MIN_VALUE;
     private long tickStartMs;
     private long busyUntilMs = Long.MIN_VALUE;
     private long lastDecreaseMs = Long.MIN_VALUE;
@@ -79,6 +80,11 @@ public final class Pacer {
     /** Accounts for work that cannot wait, by delaying later grants. */
     public void charge(Direction direction, long byteCount) {
         getQueue(direction).charge(byteCount);
+    }
+
+    /** Ignores users' latency for {@code durationMs}, for work whose delay would hurt them more. The cap still holds. */
+    public void suspendControl(long durationMs) {
+        suspendedUntilMs = scheduler.getNowMs() + durationMs;
     }
 
     /** Caps the bytes into this node, and those out of it. 0 removes the cap. */
@@ -235,6 +241,9 @@ public final class Pacer {
     }
 
     private double getControlledRate() {
+        if (scheduler.getNowMs() < suspendedUntilMs) {
+            return Double.POSITIVE_INFINITY;
+        }
         return budget.exists() ? controller.getRate() : Double.POSITIVE_INFINITY;
     }
 

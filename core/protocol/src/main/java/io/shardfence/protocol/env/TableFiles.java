@@ -71,6 +71,14 @@ public abstract class TableFiles {
         return reservedByteCount + byteCount <= getAvailableByteCount();
     }
 
+    /**
+     * As {@link #hasSpace}, for an export or a part of a snapshot. These may use more of the disk, because a full node must
+     * still move rows away, and a rebuilt replica must become as large as its peers.
+     */
+    public final boolean hasTemporarySpace(long byteCount) {
+        return hasSpace(byteCount - getTemporaryMarginByteCount());
+    }
+
     /** Deletes the file if it exists. After a crash, a labelled file may be back. */
     public final void delete(long id) {
         Entry entry = entries.remove(id);
@@ -89,8 +97,8 @@ public abstract class TableFiles {
     }
 
     /** Reserves space for an arriving file, which must not exist. Returns false if it does not fit. */
-    public final boolean create(TableFile table) {
-        if (!hasSpace(table.getByteCount())) {
+    public final boolean create(TableFile table, boolean temporary) {
+        if (!(temporary ? hasTemporarySpace(table.getByteCount()) : hasSpace(table.getByteCount()))) {
             return false;
         }
         addEntry(new Entry(table, 0));
@@ -163,6 +171,11 @@ public abstract class TableFiles {
 
     /** Returns the free space that table files may use. */
     protected abstract long getAvailableByteCount();
+
+    /** Returns the space beyond {@link #getAvailableByteCount} that temporary files may use. */
+    protected long getTemporaryMarginByteCount() {
+        return 0;
+    }
 
     /** Creates the file if needed. All operations on one id but reads take effect in the order of the calls. */
     protected abstract void appendBytes(long id, ByteString piece, Consumer<Boolean> onResult);

@@ -75,7 +75,7 @@ final class RocksSnapshot implements StoreSnapshot {
             Consumer<TableExport> onExport) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         boolean hasSpace = context.tableFiles()
-                .hasSpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
+                .hasTemporarySpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
         submitCall(context.threads().exporters, () -> {
             TableExport export =
                     hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.NO_SPACE;

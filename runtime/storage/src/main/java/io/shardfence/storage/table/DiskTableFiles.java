@@ -112,6 +112,12 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         return directory.toFile().getUsableSpace() - marginBytes;
     }
 
+    /** The remaining quarter is below the state store's reserve. */
+    @Override
+    protected long getTemporaryMarginByteCount() {
+        return marginBytes * 3 / 4;
+    }
+
     @Override
     protected void appendBytes(long id, ByteString piece, Consumer<Boolean> onResult) {
         submitWrite(id, onResult, () -> {

@@ -113,7 +113,7 @@ class DiskTableFilesTest {
 
     @Test
     void fileThatIsLostWhileItArrivesFailsTheNextAppend() throws IOException {
-        files.create(table);
+        files.create(table, false);
         assertThat(appendPiece(bytes, 0, 5_000)).isTrue();
         Files.delete(files.getPath(ID));
 
@@ -135,13 +135,13 @@ class DiskTableFilesTest {
     void fileThatDoesNotFitIsRefused() {
         long freeBytes = directory.toFile().getTotalSpace();
 
-        assertThat(files.create(table.toBuilder().setByteCount(freeBytes).build()))
+        assertThat(files.create(table.toBuilder().setByteCount(freeBytes).build(), true))
                 .isFalse();
         assertThat(files.getReservedByteCount()).isZero();
     }
 
     private void receiveFile(byte[] contents) {
-        assertThat(files.create(table)).isTrue();
+        assertThat(files.create(table, false)).isTrue();
         for (int offset = 0, byteCount; offset < contents.length; offset += byteCount) {
             byteCount = drawPieceBytes(offset);
             assertThat(appendPiece(contents, offset, byteCount)).isTrue();
