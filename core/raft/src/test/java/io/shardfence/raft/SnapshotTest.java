@@ -116,6 +116,24 @@ class SnapshotTest {
         assertTransferEndsWithoutRestart(cluster);
     }
 
+    /** The machine checks that it applies each command once. */
+    @Test
+    void lateRequestToARestartedSourceDoesNotMixTwoSnapshots() {
+        TestCluster cluster = createWithLaggingNode();
+        List<RaftMessage> requests = cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+        startSlowTransfer(cluster);
+        Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+        cluster.restartNode(1);
+        cluster.commitCommands(200);
+        cluster.waitUntil(() -> cluster.getNode(1).getLastIndex(GROUP) == cluster.getHistory(GROUP).getLastIndex());
+
+        cluster.deliverMessage(3, 1, requests.get(0).toBuilder());
+        stopDropping.run();
+        cluster.waitForConvergence(GROUP);
+
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isEqualTo(1);
+    }
+
     @Test
     void stalledReceiverIngestsNothing() {
         TestCluster cluster = createWithLaggingNode();

@@ -45,7 +45,7 @@ enum Bounds {
             "hasRemovedVoter = true; changesMembership = true; maxProposals = 2; maxRestarts = 2; maxTerm = 2;"
                     + " maxCampaigns = 1; campaigners = 6"),
     LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
-    REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true; maxIndex = 2; maxCrashes = 2"),
+    REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true"),
     COMMITTED_FILES(TABLES, "maxDiskLosses = 1"),
     DROPPED_FILES(TABLES, "commitsCopy = false; dropsCopy = true; fileCount = 1; maxDiskLosses = 1; maxCrashes = 2"),
     TWO_DONOR_LEADERS(TABLES, "hasTwoDonorLeaders = true"),
@@ -62,6 +62,7 @@ enum Bounds {
     DEEP_TWO_RESTARTS(RECOVERY_WITH_FOUR_NODES, "maxRestarts = 2; maxTerm = 3"),
     DEEP_MEMBERSHIP(
             RECOVERY_WITH_FOUR_NODES, "changesMembership = true; maxProposals = 2; maxTerm = 3; maxCampaigns = 2"),
+    DEEP_LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 1; maxIndex = 3; maxCrashes = 0"),
     DEEP_FILES(TABLES, "dropsCopy = true; maxDiskLosses = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),
     DEEP_FIVE_VOTERS(RECOVERY_WITH_FIVE_NODES, "initialVoters = 31; maxTerm = 2; maxCampaigns = 1; lowersFloor = true");
