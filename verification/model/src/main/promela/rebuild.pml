@@ -20,7 +20,7 @@ bool requestsRebuilds; /* Any replica may find its state unusable. */
 
 mtype = {
   StateIsRecoverable, /* some durable state, continued by some log, reaches the last committed entry */
-  RowsAreExact        /* no replica opens a state that mixes its own rows with a snapshot's */
+  StateIsUnmixed      /* no replica opens a state that mixes its own rows with a snapshot's */
 };
 mtype = { ReplicaWithoutStateCommits, LostDiskIsRebuilt }; /* goals */
 mtype = {
@@ -92,7 +92,7 @@ inline finishAction() {
   (commitIndex < maxIndex && replicas[r].lastIndex == commitIndex && replicas[next(r)].lastIndex == commitIndex)
 inline Commit(r) {
   commitIndex++;
-  printf("STEP Commit entry=%d nodes=%d,%d\n", commitIndex, r, next(r));
+  printf("STEP Commit entry=%d node=%d peer=%d\n", commitIndex, r, next(r));
   markGoal(ReplicaWithoutStateCommits, !replicas[r].hasState);
   replicas[r].lastIndex++;
   replicas[next(r)].lastIndex++
@@ -191,7 +191,7 @@ inline restart(r) {
   replicas[r].appliedIndex = replicas[r].flushedIndex;
   replicas[r].wantsRebuild = false;
   replicas[r].offer = 0;
-  check(RowsAreExact, !(replicas[r].hasState && replicas[r].hasMixedRows))
+  check(StateIsUnmixed, !(replicas[r].hasState && replicas[r].hasMixedRows))
 }
 
 inline Crash(r) {

@@ -163,14 +163,15 @@ final class Follower {
 
     private RaftProgress describeProgress() {
         boolean behind = group.applier.isBehind();
-        return RaftProgress.newBuilder()
+        RaftProgress.Builder progress = RaftProgress.newBuilder()
                 .setAppliedIndex(group.applier.getAppliedIndex())
                 .setFlushedIndex(group.retention.getFlushedIndex())
                 .setLacksState(!group.applier.hasState())
-                .setNeedsSnapshot(group.snapshotReceiver.needsSnapshot())
                 .setBehind(behind)
-                .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes())
-                .setThrottling(group.snapshotReceiver.isOutrunByWrites())
-                .build();
+                .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
+        if (group.snapshotReceiver.needsSnapshot()) {
+            progress.setRebuild(group.snapshotReceiver.describeRebuild());
+        }
+        return progress.build();
     }
 }

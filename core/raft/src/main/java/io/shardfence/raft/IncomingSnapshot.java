@@ -172,7 +172,8 @@ final class IncomingSnapshot {
                         .setSequence(++sequence)
                         .setNextKey(record.getNextKey())
                         .setReceivedByteCount(getReceivedByteCount())
-                        .setUrgent(urgent && !isStalled()).setFailedTableId(failedTableId));
+                        .setUrgent(urgent && !isStalled())
+                        .setFailedTableId(failedTableId));
         group.send(
                 record.getSource(), group.getAppendLane(), group.createMessage().setSnapshotRequest(request));
     }

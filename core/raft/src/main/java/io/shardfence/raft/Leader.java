@@ -249,8 +249,8 @@ final class Leader {
         boolean anyThrottling = false;
         for (Replicator replicator : replicators.values()) {
             anyLogFull |= replicator.isResponsive() && replicator.getProgress().getLogFull();
-            anyThrottling |=
-                    replicator.isResponsive() && replicator.getProgress().getThrottling();
+            anyThrottling |= replicator.isResponsive()
+                    && replicator.getProgress().getRebuild().getThrottlingWrites();
         }
         fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
         throttled = fullLogNeeded || anyThrottling;

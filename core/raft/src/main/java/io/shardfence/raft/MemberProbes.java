@@ -55,10 +55,15 @@ final class MemberProbes {
     private GroupHealth describeMembers(long requiredIndex) {
         GroupHealth.Builder health = GroupHealth.newBuilder().setGroup(group.id).setTerm(group.getTerm());
         for (int node : group.log.memberships.getNodes()) {
-            health.addMembers(MemberHealth.newBuilder()
+            MemberHealth.Builder member = MemberHealth.newBuilder()
                     .setNode(node)
                     .setVoter(group.getVoters().contains(node))
-                    .setState(getState(node, requiredIndex)));
+                    .setState(getState(node, requiredIndex));
+            Replicator replicator = leader.getReplicator(node);
+            if (replicator != null && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
+                member.setRebuild(replicator.getProgress().getRebuild());
+            }
+            health.addMembers(member);
         }
         return health.build();
     }
@@ -73,7 +78,7 @@ final class MemberProbes {
             return ReplicaState.REPLICA_STATE_SHUTTING_DOWN;
         } else if (host.peers.isDiskNearlyFull(node)) {
             return ReplicaState.REPLICA_STATE_DISK_FULL;
-        } else if (replicator != null && replicator.getProgress().getNeedsSnapshot()) {
+        } else if (replicator != null && replicator.getProgress().hasRebuild()) {
             return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
         } else if (replicator != null && !replicator.isRecoveryComplete()) {
             return ReplicaState.REPLICA_STATE_RECOVERING;

@@ -98,7 +98,7 @@ final class Replicator {
         return recoveryComplete
                 && isResponsive()
                 && !progress.getBehind()
-                && !progress.getNeedsSnapshot()
+                && !progress.hasRebuild()
                 && (keepsPace || matchIndex >= group.state.commitIndex);
     }
 

@@ -30,7 +30,7 @@ final class WriteAllowance {
     void recordProgress(long newReceivedByteCount, long loggedBytes, long budgetBytes) {
         long stepBytes = newReceivedByteCount - receivedByteCount;
         if (stepBytes > 0) {
-            allowedBytes = Math.max(allowedBytes, loggedBytes);
+            allowedBytes = Math.max(allowedBytes, (double) loggedBytes);
             double remainingBytes = Math.max(stepBytes, totalByteCount - receivedByteCount);
             allowedBytes += stepBytes
                     * Math.max(

@@ -32,8 +32,8 @@ class RetentionTest {
 
         assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
         long lastIndex = cluster.getHistory(GROUP).getLastIndex();
-        cluster.waitUntil(() ->
-                List.of(1, 2, 3).stream().allMatch(node -> cluster.getReplica(node).log.getBaseIndex() >= lastIndex));
+        cluster.waitUntil(() -> List.of(1, 2, 3).stream()
+                .allMatch(node -> cluster.getReplica(node).log.getBaseIndex() >= lastIndex));
     }
 
     @Test
@@ -74,7 +74,8 @@ class RetentionTest {
         cluster.getMachine(4).prepared = false;
 
         cluster.scheduler.runFor(30_000);
-        assertThat(cluster.getReplica(4).log.getLastIndex()).isEqualTo(cluster.getReplica(1).log.getLastIndex());
+        assertThat(cluster.getReplica(4).log.getLastIndex())
+                .isEqualTo(cluster.getReplica(1).log.getLastIndex());
         assertThat(cluster.getReplica(1).getVoters()).containsExactly(1, 2, 3);
 
         cluster.getMachine(4).prepared = true;

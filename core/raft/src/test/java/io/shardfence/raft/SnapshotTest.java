@@ -120,12 +120,14 @@ class SnapshotTest {
     @Test
     void lateRequestToARestartedSourceDoesNotMixTwoSnapshots() {
         TestCluster cluster = createWithLaggingNode();
-        List<RaftMessage> requests = cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+        List<RaftMessage> requests =
+                cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotRequest());
         startSlowTransfer(cluster);
         Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> message.hasSnapshotRequest());
         cluster.restartNode(1);
         cluster.commitCommands(200);
-        cluster.waitUntil(() -> cluster.getNode(1).getLastIndex(GROUP) == cluster.getHistory(GROUP).getLastIndex());
+        cluster.waitUntil(() -> cluster.getNode(1).getLastIndex(GROUP)
+                == cluster.getHistory(GROUP).getLastIndex());
 
         cluster.deliverMessage(3, 1, requests.get(0).toBuilder());
         stopDropping.run();

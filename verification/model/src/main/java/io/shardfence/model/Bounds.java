@@ -4,11 +4,11 @@ import static io.shardfence.model.Specification.MEMBERSHIP;
 import static io.shardfence.model.Specification.PROTOCOL;
 import static io.shardfence.model.Specification.PROTOCOL_LIVENESS;
 import static io.shardfence.model.Specification.PROTOCOL_WITH_THREE_MOVES;
+import static io.shardfence.model.Specification.REBUILD;
 import static io.shardfence.model.Specification.RECOVERY_WITH_FIVE_NODES;
 import static io.shardfence.model.Specification.RECOVERY_WITH_FOUR_NODES;
 import static io.shardfence.model.Specification.RESTORE;
 import static io.shardfence.model.Specification.ROLLBACK;
-import static io.shardfence.model.Specification.REBUILD;
 import static io.shardfence.model.Specification.TABLES;
 
 /**

@@ -43,14 +43,21 @@ public enum Race implements KnownRace {
             Bounds.REPLICA_REPLACEMENT, "CommittedEntrySurvives", "Recovery ignores a newer membership in an answer."),
     REPORTED_COMMIT_IGNORED(
             Bounds.REMOVED_VOTER, "CommittedEntrySurvives", "Recovery ignores the commits that answers report."),
-    DISCARD_WITHOUT_OFFER(Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A request for a rebuild discards the state at once."),
-    EQUAL_STATE_SUFFICES(Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A state is discarded for one that is not later."),
+    DISCARD_WITHOUT_OFFER(
+            Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A request for a rebuild discards the state at once."),
+    EQUAL_STATE_SUFFICES(
+            Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A state is discarded for one that is not later."),
     OFFER_BEFORE_FLUSH(Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A snapshot is offered before it is durable."),
-    INGESTION_BEFORE_DISCARD(Bounds.LAGGING_REPLICAS, "RowsAreExact", "Rows are ingested before the discard is durable."),
-    SNAPSHOT_REPLACES_LONGER_LOG(Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A snapshot discards the entries after it."),
-    BUDGET_PASSES_QUORUM(Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "The budget releases entries that no quorum has flushed."),
-    MISSING_STATE_COUNTS_AS_FLUSH(Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "A replica without state counts as flushed."),
-    REBUILD_ENDS_AT_OFFER(Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "An emptied disk counts as caught up without a state."),
+    INGESTION_BEFORE_DISCARD(
+            Bounds.LAGGING_REPLICAS, "StateIsUnmixed", "Rows are ingested before the discard is durable."),
+    SNAPSHOT_REPLACES_LONGER_LOG(
+            Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A snapshot discards the entries after it."),
+    BUDGET_PASSES_QUORUM(
+            Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "The budget releases entries that no quorum has flushed."),
+    MISSING_STATE_COUNTS_AS_FLUSH(
+            Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "A replica without state counts as flushed."),
+    REBUILD_ENDS_AT_OFFER(
+            Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "An emptied disk counts as caught up without a state."),
     FILE_LOGGED_WITHOUT_QUORUM(
             Bounds.COMMITTED_FILES, "ReplicasCatchUp", "The log names a file that one replica holds."),
     UNSYNCED_FILE_COUNTS(

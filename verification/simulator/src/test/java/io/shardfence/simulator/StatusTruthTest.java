@@ -70,7 +70,7 @@ class StatusTruthTest {
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> lane != Lane.TABLE);
         restartWithEmptyDisks(6);
 
-        assertNoSpareReplica("server-6");
+        assertNoSpareReplica("server-6 is receiving a snapshot (it was empty, ");
         assertThat(simulation.readStatus().getWaitingGroupsList()).isEmpty();
     }
 

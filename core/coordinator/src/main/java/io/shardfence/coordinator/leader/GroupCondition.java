@@ -76,8 +76,7 @@ record GroupCondition(
         }
         members.stream()
                 .filter(member -> !isUsable(member))
-                .forEach(member ->
-                        reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member.getState())));
+                .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member)));
         Severity severity = !isAvailable()
                 ? Severity.SEVERITY_UNAVAILABLE
                 : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
@@ -103,11 +102,12 @@ record GroupCondition(
         return member.getState() == ReplicaState.REPLICA_STATE_USABLE;
     }
 
-    private static String describeState(ReplicaState state) {
-        return switch (state) {
+    private static String describeState(MemberHealth member) {
+        return switch (member.getState()) {
             case REPLICA_STATE_UNREACHABLE -> "is unreachable";
             case REPLICA_STATE_RECOVERING -> "is recovering";
-            case REPLICA_STATE_RECEIVING_SNAPSHOT -> "is receiving a snapshot";
+            case REPLICA_STATE_RECEIVING_SNAPSHOT ->
+                "is receiving a snapshot" + RebuildText.formatDetails(member.getRebuild());
             case REPLICA_STATE_LAGGING -> "lags behind";
             case REPLICA_STATE_DISK_FULL -> "has a nearly full disk";
             case REPLICA_STATE_DISK_HUNG -> "has a hung disk";

@@ -142,9 +142,11 @@ public final class SimulatedNode {
         return null;
     }
 
-    /** Returns whether the node runs, hosts every group that {@code topology} gives it, and waits for no peer. */
+    /** Returns whether the node runs, hosts every group that {@code topology} gives it, and waits for no peer or snapshot. */
     public boolean isRecovered(Topology topology) {
-        if (!isRunning() || !getRaftHost().getWaitingReplicas().isEmpty()) {
+        if (!isRunning()
+                || !getRaftHost().getWaitingReplicas().isEmpty()
+                || !getRaftHost().describeRebuilds().isEmpty()) {
             return false;
         }
         return isCoordinator()
@@ -167,8 +169,12 @@ public final class SimulatedNode {
                         .filter(ShardView::leader)
                         .map(ShardView::shard)
                         .toList()
-                + ", and waits in "
+                + ", waits in "
                 + getRaftHost().getWaitingReplicas().stream()
+                        .map(Timeline::formatMessage)
+                        .toList()
+                + ", and rebuilds "
+                + getRaftHost().describeRebuilds().stream()
                         .map(Timeline::formatMessage)
                         .toList();
     }

@@ -1,0 +1,40 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.wire.RebuildStatus;
+import java.util.StringJoiner;
+
+/** Says why a replica is being rebuilt, how far it is, and what bounds its rate. */
+final class RebuildText {
+    /** The total is an estimate, so an unfinished rebuild never shows more. */
+    private static final long MAX_PERCENT = 99;
+
+    private RebuildText() {}
+
+    /** Returns a space and a parenthesis, or nothing if no detail is known. */
+    static String formatDetails(RebuildStatus rebuild) {
+        StringJoiner details = new StringJoiner(", ", " (", ")").setEmptyValue("");
+        switch (rebuild.getReason()) {
+            case REBUILD_REASON_EMPTY_REPLICA -> details.add("it was empty");
+            case REBUILD_REASON_BEHIND_LOG -> details.add("it fell behind the retained log");
+            case REBUILD_REASON_UNUSABLE_STATE -> details.add("its state was damaged or lacked a file");
+            case REBUILD_REASON_UNSPECIFIED, UNRECOGNIZED -> {}
+        }
+        if (rebuild.getTotalByteCount() > 0) {
+            details.add(Math.min(MAX_PERCENT, 100 * rebuild.getReceivedByteCount() / rebuild.getTotalByteCount())
+                    + "% done");
+        }
+        switch (rebuild.getWait()) {
+            case REBUILD_WAIT_OTHER_REBUILDS -> details.add("waiting for its node's other rebuilds");
+            case REBUILD_WAIT_SOURCE -> details.add("waiting for a source");
+            case REBUILD_WAIT_DISK_SPACE -> details.add("waiting for disk space");
+            case REBUILD_WAIT_DISK -> details.add("limited by its disk");
+            case REBUILD_WAIT_USER_LATENCY -> details.add("limited by users' latency");
+            case REBUILD_WAIT_OPERATOR_RATE -> details.add("limited by --server-rate");
+            case REBUILD_WAIT_NETWORK, REBUILD_WAIT_UNSPECIFIED, UNRECOGNIZED -> {}
+        }
+        if (rebuild.getThrottlingWrites()) {
+            details.add("slowing writes");
+        }
+        return details.toString();
+    }
+}
