@@ -6,6 +6,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.CredentialsGenerator;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.storage.rocks.BackgroundWork;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,7 @@ public final class StartupTraining {
         }
         boolean succeeded = COMMANDS.stream().allMatch(command -> runCommand(command, file) == ExitCodes.OK);
         // The nodes' shutdown hooks would only delay the launcher.
+        BackgroundWork.cancelAndWait();
         Runtime.getRuntime().halt(succeeded ? ExitCodes.OK : ExitCodes.FAILED);
     }
 
