@@ -187,6 +187,10 @@
   <profiles>
     <profile>
       <id>lint</id>
+      <modules>
+        <!-- Only checked here, so that building the product does not download other stores' drivers. -->
+        <module>verification/peers</module>
+      </modules>
       <build>
         <plugins>
           <plugin>
