@@ -1,5 +1,6 @@
 package io.shardfence.simulator.campaign;
 
+import io.shardfence.transfer.TransferProbe;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.routing.ClientProbe;
@@ -21,6 +22,7 @@ final class Probes {
     static List<String> listNames() {
         return Stream.<Enum<?>[]>of(
                         RaftProbe.values(),
+TransferProbe.values(),
                         CoordinatorProbe.values(),
                         ShardProbe.values(),
                         ClientProbe.values(),

@@ -111,7 +111,7 @@ public final class FaultInjector {
     private void beginFault(SimulatedNode node, String cause) {
         FaultKind kind = Draws.pickOne(random, weightedKinds);
         boolean damagesDisk =
-                kind == FaultKind.OLD_DISK || kind == FaultKind.EMPTY_DISK || kind == FaultKind.CORRUPT_DISK;
+                kind == FaultKind.TABLE_FILE_DAMAGE || kind == FaultKind.OLD_DISK || kind == FaultKind.EMPTY_DISK || kind == FaultKind.CORRUPT_DISK;
         if (!active || activeFaults.size() >= MAX_ACTIVE_FAULT_COUNT || (damagesDisk && !wrongDisks.canDamage(node))) {
             return;
         }
@@ -172,11 +172,13 @@ public final class FaultInjector {
             case MESSAGE_TYPE_DELAY -> networkFaults.delayMessageType(node);
 
             case COPY_DAMAGE -> networkFaults.damageCopyBatches();
+            case PIECE_DAMAGE -> networkFaults.damageTablePieces();
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);
             case FULL_DISK -> NodeFaults.fillDisk(node);
             case CORRUPT_DISK -> wrongDisks.corruptDisk(node);
+            case TABLE_FILE_DAMAGE -> wrongDisks.damageTableFiles(node);
             case OLD_DISK -> wrongDisks.installOldDisk(node);
             case EMPTY_DISK -> wrongDisks.installEmptyDisk(node);
         };

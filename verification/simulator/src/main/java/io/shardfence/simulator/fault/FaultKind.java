@@ -29,12 +29,16 @@ public enum FaultKind {
 
     /** Removes a row from copy batches, as a defect would. The copy's checksum must reveal it. */
     COPY_DAMAGE(1),
+    /** Changes a byte of pieces of table files, as a corrupt source would. */
+    PIECE_DAMAGE(1),
     /** Keeps new topologies from the target, so that it acts on an old one. */
     TOPOLOGY_LOSS(3),
     DISK_STALL(3),
     DISK_CONGESTION(1),
     FULL_DISK(1),
     CORRUPT_DISK(1),
+    /** Loses, tears or corrupts the table files outside the store, in a crash. */
+    TABLE_FILE_DAMAGE(2),
     OLD_DISK(4),
     EMPTY_DISK(2);
 

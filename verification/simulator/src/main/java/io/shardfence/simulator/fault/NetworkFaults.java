@@ -1,5 +1,6 @@
 package io.shardfence.simulator.fault;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.Envelope;
@@ -129,6 +130,20 @@ public final class NetworkFaults {
                 || !(message.hasRelay() ? message.getRelay().getMessage() : message)
                         .getCoordinatorHeartbeat()
                         .hasTopology());
+    }
+
+    Runnable damageTablePieces() {
+        return addFilter((sender, receiver, lane, message) -> {
+            if (!message.getTransfer().hasPiece() || random.nextBoolean()) {
+                return true;
+            }
+            byte[] data = message.getTransfer().getPiece().getData().toByteArray();
+            data[random.nextInt(data.length)]++;
+            Envelope.Builder damaged = message.toBuilder();
+            damaged.getTransferBuilder().getPieceBuilder().setData(ByteString.copyFrom(data));
+            network.injectMessage(sender, receiver, damaged.build(), baseProfile.minDelayUs());
+            return false;
+        });
     }
 
     Runnable damageCopyBatches() {

@@ -1,5 +1,7 @@
 package io.shardfence.simulator.fault;
 
+import io.shardfence.fakes.FakeTableFiles.Damage;
+import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -76,6 +78,15 @@ final class WrongDisks {
                 installEmptyDisk(node).run();
             }
         };
+    }
+
+    Runnable damageTableFiles(SimulatedNode node) {
+        if (node.isRunning()) {
+            damagedNodes.put(node.getInfo().getRole(), node);
+            FakeTableFiles files = node.getStateStore().getTableFiles();
+            files.listIds().forEach(id -> files.damageFile(id, Draws.pickOne(random, List.of(Damage.values()))));
+        }
+        return NodeFaults.crashNode(node);
     }
 
     private boolean isRecovered(SimulatedNode node) {
