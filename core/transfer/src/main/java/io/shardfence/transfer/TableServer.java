@@ -1,7 +1,6 @@
 package io.shardfence.transfer;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.PieceRequest;
 import io.shardfence.protocol.wire.TablePiece;
@@ -131,7 +130,7 @@ final class TableServer {
         PieceRequest request = pending.request();
         boolean readable = request.getOffset() >= 0
                 && request.getByteCount() > 0
-                && request.getByteCount() <= Limits.MAX_PIECE_BYTES
+                && request.getByteCount() <= context.files().getMaxPieceBytes()
                 && request.getOffset()
                         <= context.files().getReadableByteCount(request.getTableId()) - request.getByteCount();
         if (!readable) {

@@ -15,6 +15,7 @@ public final class FakeTableFiles extends TableFiles {
     private final FakeDisk disk;
     private final TableImage image;
     private final ArrayDeque<Runnable> operations = new ArrayDeque<>();
+    private int maxPieceBytes = super.getMaxPieceBytes();
 
     public FakeTableFiles(FakeProcess process, FakeDisk disk) {
         this.process = process;
@@ -23,6 +24,16 @@ public final class FakeTableFiles extends TableFiles {
         image = disk.getTableImage();
         image.recover(process.getRandom());
         image.labels.values().forEach(this::addRecoveredFile);
+    }
+
+    /** Makes small files travel in several pieces. */
+    public void setMaxPieceBytes(int byteCount) {
+        maxPieceBytes = byteCount;
+    }
+
+    @Override
+    public int getMaxPieceBytes() {
+        return maxPieceBytes;
     }
 
     /** Adds a temporary file at once, as an export does. */

@@ -1,5 +1,6 @@
 package io.shardfence.protocol.env;
 
+import io.shardfence.protocol.Limits;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.TableFile;
 import java.util.LinkedHashMap;
@@ -59,6 +60,11 @@ public abstract class TableFiles {
         return entries.values().stream()
                 .mapToLong(entry -> entry.table.getByteCount())
                 .sum();
+    }
+
+    /** Returns the most that one append or read may cover. */
+    public int getMaxPieceBytes() {
+        return Limits.MAX_PIECE_BYTES;
     }
 
     /** Returns the bytes that arriving files have yet to write. */

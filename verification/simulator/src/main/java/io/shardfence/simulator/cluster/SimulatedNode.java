@@ -1,5 +1,6 @@
 package io.shardfence.simulator.cluster;
 
+import io.shardfence.protocol.Limits;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDisk;
@@ -188,6 +189,7 @@ public final class SimulatedNode {
         Environment env = port.createEnvironment(cluster.createTracer(this));
         FakeLogStore logStore = new FakeLogStore(disk, process);
         stateStore = new FakeStateStore(disk, process);
+        stateStore.getTableFiles().setMaxPieceBytes(Math.min(Limits.MAX_PIECE_BYTES, 2 * cluster.getShape().maxPageBytes()));
         RuleSet rules = cluster.getRules();
         RaftOptions options = cluster.getShape().raftOptions().withRecoveryRules(rules.createRecoveryRules());
         ClusterSpec spec = cluster.getClusterFile();
