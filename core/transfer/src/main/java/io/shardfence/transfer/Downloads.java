@@ -173,7 +173,9 @@ final class Downloads {
         if (download != null) {
             Pacer pacer = context.pacer();
             int maxBytes = PeerWindow.alignPieceBytes(pacer.getMaxPieceBytes());
-            pacer.charge(Direction.INBOUND, download.requestPiece(Math.min(maxBytes, context.files().getMaxPieceBytes())));
+            pacer.charge(
+                    Direction.INBOUND,
+                    download.requestPiece(Math.min(maxBytes, context.files().getMaxPieceBytes())));
             requestGrant();
         }
     }

@@ -15,6 +15,7 @@ public final class FakeTableFiles extends TableFiles {
     private final FakeDisk disk;
     private final TableImage image;
     private final ArrayDeque<Runnable> operations = new ArrayDeque<>();
+    private boolean lacksSpace;
     private int maxPieceBytes = super.getMaxPieceBytes();
 
     public FakeTableFiles(FakeProcess process, FakeDisk disk) {
@@ -24,6 +25,11 @@ public final class FakeTableFiles extends TableFiles {
         image = disk.getTableImage();
         image.recover(process.getRandom());
         image.labels.values().forEach(this::addRecoveredFile);
+    }
+
+    /** The disk is down to the margin at which table files are refused. All other writes succeed. */
+    public void setLacksSpace(boolean lacksSpace) {
+        this.lacksSpace = lacksSpace;
     }
 
     /** Makes small files travel in several pieces. */
@@ -77,7 +83,7 @@ public final class FakeTableFiles extends TableFiles {
 
     @Override
     protected long getAvailableByteCount() {
-        return disk.getAvailableTableByteCount();
+        return lacksSpace ? 0 : disk.getAvailableTableByteCount();
     }
 
     @Override

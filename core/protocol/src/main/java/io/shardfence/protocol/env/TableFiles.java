@@ -1,7 +1,7 @@
 package io.shardfence.protocol.env;
 
-import io.shardfence.protocol.Limits;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.TableFile;
 import java.util.LinkedHashMap;
 import java.util.List;

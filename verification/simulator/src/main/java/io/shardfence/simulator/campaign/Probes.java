@@ -1,6 +1,5 @@
 package io.shardfence.simulator.campaign;
 
-import io.shardfence.transfer.TransferProbe;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.routing.ClientProbe;
@@ -11,6 +10,7 @@ import io.shardfence.simulator.invariant.MembershipInvariant;
 import io.shardfence.simulator.workload.OperatorAction;
 import io.shardfence.simulator.workload.ResendingClient;
 import io.shardfence.simulator.workload.RestoreProbe;
+import io.shardfence.transfer.TransferProbe;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,7 +22,7 @@ final class Probes {
     static List<String> listNames() {
         return Stream.<Enum<?>[]>of(
                         RaftProbe.values(),
-TransferProbe.values(),
+                        TransferProbe.values(),
                         CoordinatorProbe.values(),
                         ShardProbe.values(),
                         ClientProbe.values(),

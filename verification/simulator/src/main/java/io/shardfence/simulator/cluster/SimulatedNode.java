@@ -1,6 +1,5 @@
 package io.shardfence.simulator.cluster;
 
-import io.shardfence.protocol.Limits;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDisk;
@@ -9,6 +8,7 @@ import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -189,7 +189,10 @@ public final class SimulatedNode {
         Environment env = port.createEnvironment(cluster.createTracer(this));
         FakeLogStore logStore = new FakeLogStore(disk, process);
         stateStore = new FakeStateStore(disk, process);
-        stateStore.getTableFiles().setMaxPieceBytes(Math.min(Limits.MAX_PIECE_BYTES, 2 * cluster.getShape().maxPageBytes()));
+        stateStore
+                .getTableFiles()
+                .setMaxPieceBytes(
+                        Math.min(Limits.MAX_PIECE_BYTES, 2 * cluster.getShape().maxPageBytes()));
         RuleSet rules = cluster.getRules();
         RaftOptions options = cluster.getShape().raftOptions().withRecoveryRules(rules.createRecoveryRules());
         ClusterSpec spec = cluster.getClusterFile();

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.fault;
 
+import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
@@ -110,8 +111,10 @@ public final class FaultInjector {
 
     private void beginFault(SimulatedNode node, String cause) {
         FaultKind kind = Draws.pickOne(random, weightedKinds);
-        boolean damagesDisk =
-                kind == FaultKind.TABLE_FILE_DAMAGE || kind == FaultKind.OLD_DISK || kind == FaultKind.EMPTY_DISK || kind == FaultKind.CORRUPT_DISK;
+        boolean damagesDisk = kind == FaultKind.TABLE_FILE_DAMAGE
+                || kind == FaultKind.OLD_DISK
+                || kind == FaultKind.EMPTY_DISK
+                || kind == FaultKind.CORRUPT_DISK;
         if (!active || activeFaults.size() >= MAX_ACTIVE_FAULT_COUNT || (damagesDisk && !wrongDisks.canDamage(node))) {
             return;
         }
@@ -176,6 +179,14 @@ public final class FaultInjector {
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);
+            case NO_SPACE_FOR_TABLE_FILES -> {
+                if (!node.isRunning()) {
+                    yield () -> {};
+                }
+                FakeTableFiles files = node.getStateStore().getTableFiles();
+                files.setLacksSpace(true);
+                yield () -> files.setLacksSpace(false);
+            }
             case FULL_DISK -> NodeFaults.fillDisk(node);
             case CORRUPT_DISK -> wrongDisks.corruptDisk(node);
             case TABLE_FILE_DAMAGE -> wrongDisks.damageTableFiles(node);

@@ -1,8 +1,8 @@
 package io.shardfence.simulator.fault;
 
-import io.shardfence.fakes.FakeTableFiles.Damage;
-import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
