@@ -11,6 +11,8 @@ the memtable insert and the copy into the write-ahead log, and each entry is wri
 - **Segmented** (the default): one append-only log for all groups. The event loop only assigns offsets; the
   group-commit thread copies, checksums, writes and syncs. Files are recycled. [formats.md](../docs/formats.md) has the layout.
 
+The RocksDB store has since been deleted; commit fc18e95 has it, and its benchmark.
+
 ## Measurements
 
 `LogStoreBenchmark` (test sources of module storage), one JVM for each process, on one ext4 virtual disk of a 32-core

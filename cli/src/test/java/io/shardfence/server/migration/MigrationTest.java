@@ -164,15 +164,15 @@ class MigrationTest {
         for (int killCount = 0; ; killCount++) {
             int[] remainingFlushCount = {1};
             try {
-                useStore(
-                        file,
-                        node,
-                        store -> Migration.migrateState(store, new Pager(PAGE_BYTES, () -> {
-                            if (remainingFlushCount[0]-- == 0) {
-                                throw new CancellationException();
-                            }
-                            callbacks.waitForCallback(store::flush);
-                        })));
+                useStore(file, node, store -> {
+                    Runnable flush = () -> {
+                        if (remainingFlushCount[0]-- == 0) {
+                            throw new CancellationException();
+                        }
+                        callbacks.waitForCallback(store::flush);
+                    };
+                    Migration.migrateState(store, new Pager(PAGE_BYTES, flush, () -> {}));
+                });
                 return killCount;
             } catch (CancellationException e) {
                 assertThat(killCount).as("kills without an end").isLessThan(1_000);

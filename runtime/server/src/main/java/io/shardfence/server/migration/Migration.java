@@ -1,12 +1,15 @@
 package io.shardfence.server.migration;
 
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +22,9 @@ public final class Migration {
     private static final int PAGE_BYTES = 16 << 20;
     /** The node serves nobody yet. */
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
+
+    /** At its present rate the migration would take at least this long to fill the disk. */
+    private static final Duration MIN_DISK_FILL_TIME = Duration.ofSeconds(12);
 
     private Migration() {}
 
@@ -34,12 +40,27 @@ public final class Migration {
         try (RocksStateStore store = directory.openStateStore(callbacks)) {
             store.setBackgroundRate(UNLIMITED_BYTES_PER_SECOND);
             LogConversion.convertLog(directory, callbacks);
-            migrateState(store, new Pager(PAGE_BYTES, () -> callbacks.waitForCallback(store::flush)));
+            migrateState(
+                    store,
+                    new Pager(PAGE_BYTES, () -> callbacks.waitForCallback(store::flush), () -> waitForSpace(store)));
         } catch (IOException e) {
             throw new StorageException("cannot convert " + directory.getLogDirectory(), e);
         }
         directory.finishMigration();
         LOG.info("migrated the data directory in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    }
+
+    /**
+     * Limits the write rate by the free space, because the store frees a page's old copy only seconds later. Compaction
+     * goes first where space is short: each page adds to what its next step must hold twice.
+     */
+    private static void waitForSpace(StateStore store) {
+        DiskUsage usage;
+        do {
+            long pageCount = Math.max(1, store.getDiskUsage().freeBytes() / PAGE_BYTES);
+            LockSupport.parkNanos(MIN_DISK_FILL_TIME.dividedBy(pageCount).toNanos());
+            usage = store.getDiskUsage();
+        } while (usage.compactionDebtBytes() > usage.freeBytes());
     }
 
     static void migrateState(StateStore store, Pager pager) {

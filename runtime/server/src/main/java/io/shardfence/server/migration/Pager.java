@@ -14,8 +14,11 @@ final class Pager {
 
     private final int pageBytes;
     private final Runnable blockingFlush;
+    /** Runs after each full page that was written. */
+    private final Runnable spaceWait;
 
-    Pager(int pageBytes, Runnable blockingFlush) {
+    Pager(int pageBytes, Runnable blockingFlush, Runnable spaceWait) {
+        this.spaceWait = spaceWait;
 
         this.pageBytes = pageBytes;
         this.blockingFlush = blockingFlush;
@@ -50,6 +53,9 @@ final class Pager {
                             rest.start(), entries.get(entries.size() - 1).getKey());
             view.deleteRange(page.start(), page.end());
             flush();
+            if (byteCount[0] >= pageBytes) {
+                spaceWait.run();
+            }
             rest = new KeyRange(page.end(), range.end());
         }
     }

@@ -1,0 +1,55 @@
+# Migrating data directories to format 3
+
+## Problem
+
+Release 0.2.0 (dbdb1c3) stored a generation in every key, a shard's sessions in its checkpoint, digests in place of byte samples, and a copy's changes by
+index. Its log could be a second RocksDB. Rows did not change. Its directories must open whole, after a kill at any moment, without a second copy of the data.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Start empty and take snapshots from peers | The peer protocol changed, so all nodes upgrade together and no peer has new data. A shard may have one replica. |
+| Backup and restore | It needs a second copy, and loses jobs, holds and history. |
+| Copy into a new database | A second copy. |
+| Move generations by exporting and ingesting table files | Less write amplification, but an export ends at each table prefix, and a coordinator has one for nearly every key. Not built. |
+| **Chosen:** in place, in durable pages, before the node starts | |
+
+## Decisions
+
+- **No progress file.** Each step is visible in the data: the name of the old log's directory, a negated generation in the Raft checkpoint, and the
+  presence of a shard's old checkpoint. The negation is needed because generation 63 staged its snapshots in generation 0. Sampling saves whole
+  chunks, and continues after the last.
+- **No table partitioning while it runs.** Old extents and session floors differ in their first 9 bytes, so each would get a file.
+- **Log entries stay as they are.** Replicas are migrated at different indexes, so the old entries must have the same effect on the new code. Byte samples
+  and `last_use` may differ between replicas; the order of sessions does not, and only estimates depend on samples.
+- **One known difference.** The recipient no longer compares whole-copy checksums, so an old `Prepare` with a wrong one is replayed as accepted. That needs a
+  copy that was corrupt, in the seconds between its `Prepare` and its restart.
+
+## A full disk
+
+3 million incompressible rows of 1 KiB, 700,000 of them overwritten, in one replica of generation 1: the worst case, in which every row is rewritten. The
+directory held 3,944 MiB, on ext4 in a loop device. The machine's load average was about 60 on 32 cores, so the times are upper bounds.
+
+| Version | Disk | Result |
+|---|---|---|
+| Pages as fast as they flush | 87% full | The disk was full after 3 s, and stayed so. |
+| Each page waits 12 s × its share of the free space | 87% full | The same. The guess that the pages alone outran reclamation was wrong. |
+| Also waits while the compaction debt exceeds the free space | 87% full | 107 s. The disk was briefly full, and recovered. |
+| The same | 50% full, the most that 0.2.0 fills | 74 s, and 989 MiB of extra space at the peak |
+| The same, with `kill -9` every 5 s (19 times) | 50% full | 98 s, and 916 MiB |
+
+The old database had six level 0 files of 65 MB, whose first compaction needs all of that space at once. Each page added a file to it, until it could never
+fit. The directory ended at about 3,280 MiB, and every row was read back after the first and the last of the successful runs.
+
+At about 50 MiB/s, a replica of 280 GiB that has ever installed a snapshot takes about 1.5 hours. Any other is only read: a server with 170 MiB of rows took 0.9 s.
+
+## Evidence
+
+- `MigrationTest` and `UpgradeTest` use a cluster that 0.2.0 wrote and that was killed under writes, in a reshard and in a snapshot. Garbage ranges and
+  generation 63 are derived from it, and format 1 by changing its version.
+- By hand: a cluster killed in a restore of 600,000 rows was migrated, resumed the restore and had every row. Release 0.2.0 refuses a migrated and a half-migrated directory.
+- By hand: after 21 commands, among them stops, reshards, drains, pauses and aborts, `audit`, `history`, `jobs`, `moves`, the rules and the settings were equal on 0.2.0 (but
+  for new fields), after the migration, and after deleting `state/` so that the new code replayed every log from its first entry.
+
+Commit fc18e95 is the last with the RocksDB log store, and dbdb1c3 has the old state store.
