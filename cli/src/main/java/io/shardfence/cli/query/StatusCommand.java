@@ -92,7 +92,7 @@ public final class StatusCommand extends ClusterCommand {
         if (status.getHoldsList().stream().noneMatch(Hold::getAcknowledged)) {
             return "not yet safe to snapshot";
         }
-        return status.getServingShardCount() < status.getShardCount() || Restores.isUnfinished(status.getRestore())
+        return status.getServingShardCount() < status.getShardCount()
                 ? "in effect, but not every shard can serve a snapshot"
                 : "safe to snapshot";
     }

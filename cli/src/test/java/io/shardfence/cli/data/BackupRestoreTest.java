@@ -198,7 +198,7 @@ class BackupRestoreTest {
             assertThatThrownBy(() -> redis.get(key)).hasMessageContaining(cause);
             assertThatThrownBy(() -> redis.scan("0")).hasMessageContaining(cause);
         }
-        assertThat(TARGET.runCli("status").out()).contains(cause);
+        assertThat(TARGET.runCli("status").out()).contains(cause).containsPattern(", 0 of \\d+ shards serving");
         assertThat(TARGET.runJson(3, "backup", "--output", directory + "/partial")
                         .toString())
                 .contains(cause);

@@ -4,6 +4,7 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.ShardSummary;
 import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
@@ -118,7 +119,7 @@ final class Startup implements AutoCloseable {
             StatusReply status = admin.withTimeout(QUERY_TIMEOUT).getStatus();
             waitReason = status.getServingShardCount() + " of " + status.getShardCount() + " shards serve";
             return status.getShardCount() > 0
-                    && status.getServingShardCount() == status.getShardCount()
+                    && (status.getServingShardCount() == status.getShardCount() || Restores.isUnfinished(status.getRestore()))
                     && admin.withTimeout(QUERY_TIMEOUT).getShards().getShardsList().stream()
                             .allMatch(ShardSummary::hasLeader);
         } catch (AdminException e) {

@@ -45,7 +45,7 @@ record StatusQueries(
         Topology topology = state.getTopology();
         List<GroupCondition> shards = health.assessShards();
         int servingCount =
-                (int) shards.stream().filter(GroupCondition::isServing).count();
+                (int) shards.stream().filter(shard -> shard.isServing() && !state.restores.isUnfinished()).count();
         int unavailableCount = (int) shards.stream()
                 .filter(shard -> !shard.isAvailable() || state.restores.isUnfinished())
                 .count();

@@ -107,8 +107,7 @@ function describeState(status) {
 /** @param {Reply} hold @param {Reply} status @returns {string} */
 function describeSnapshots(hold, status) {
   if (!hold.acknowledged) return 'not yet safe: draining';
-  const servesAll = status.serving_shard_count === status.shard_count && status.restore?.state !== 'unfinished';
-  return servesAll ? 'safe' : 'not every shard serves';
+  return status.serving_shard_count === status.shard_count ? 'safe' : 'not every shard serves';
 }
 
 /** Shows everything that an operator may act on, and withdraws it as soon as the data is old. */
