@@ -13,7 +13,7 @@ from blackbox.clients.cli import Cli
 from blackbox.clients.cluster_file import ClusterFile
 from blackbox.faults.injector import Injector
 from blackbox.faults.local_cluster import LocalCluster
-from blackbox.faults.scenarios import BULK_SCENARIOS, SCENARIOS
+from blackbox.faults.scenarios import BULK_SCENARIOS, DEFAULT_CHUNK_COUNT, DENSE_CHUNK_COUNT, DENSE_ROW_BYTES, SCENARIOS
 from blackbox.record import Record, load_record, save_record
 from blackbox.recorder import Recorder
 from blackbox.report import print_report
@@ -50,7 +50,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) -> Record:
     with ExitStack() as cleanup:
-        cluster = LocalCluster(cli, directory / "cluster")
+        dense_row_bytes = DENSE_ROW_BYTES.get(arguments.scenario, 0)
+        chunk_count = DENSE_CHUNK_COUNT if dense_row_bytes else DEFAULT_CHUNK_COUNT
+        cluster = LocalCluster(cli, directory / "cluster", chunk_count)
         cleanup.callback(cluster.close)
         for node in cluster.file.nodes:
             cluster.start_node(node, bootstrap=node.role == "coordinator")
@@ -65,7 +67,7 @@ def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) ->
             cluster.require_running()
 
         bulk_rate_mib_s = arguments.bulk_rate if arguments.scenario in BULK_SCENARIOS else 0
-        Recorder(session, arguments.clients, bulk_rate_mib_s).record_run(inject_faults)
+        Recorder(session, arguments.clients, bulk_rate_mib_s, dense_row_bytes).record_run(inject_faults)
         return session.record
 
 

@@ -3,12 +3,14 @@
 import time
 import traceback
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from threading import Event, Thread
 
 from blackbox.session import LivenessError, Session
 from blackbox.workloads.backups import BackupOperator
 from blackbox.workloads.bulk import create_bulk_writers
 from blackbox.workloads.data import DataClient
+from blackbox.workloads.dense import DenseWriter, create_dense_writers
 from blackbox.workloads.interruptions import interrupt_backup, interrupt_restore
 from blackbox.workloads.keys import KeySpace
 from blackbox.workloads.operators import Operator
@@ -20,11 +22,12 @@ PAGE_LIMIT = 10_000
 
 
 class Recorder:
-    def __init__(self, session: Session, client_count: int, bulk_rate_mib_s: float) -> None:
+    def __init__(self, session: Session, client_count: int, bulk_rate_mib_s: float, dense_row_bytes: int = 0) -> None:
         self.session = session
         self.client_count = client_count
         self.bulk_rate_mib_s = bulk_rate_mib_s
         self.keys = KeySpace(session.prefix)
+        self.dense_writers = create_dense_writers(session, self.keys, dense_row_bytes) if dense_row_bytes else []
         self.backups = BackupOperator(session)
         self.operator = Operator(session, "main")
         self.scanner = DataClient(session, self.keys, "scanner")
@@ -36,6 +39,8 @@ class Recorder:
         with self.operator.place_hold():
             base_version = self.history_version = self.read_map()
         self.scanner.scan_keys()
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(DenseWriter.load_rows, self.dense_writers))
         background = [self.start_loop(self.step_down, self.jobs_finished)]
         background += [self.start_loop(run_round, self.jobs_finished) for run_round in self.create_data_rounds()]
         rounds = [self.observe_cluster, self.scan_keys, self.backups.run_round]
@@ -63,6 +68,7 @@ class Recorder:
         clients = [DataClient(self.session, self.keys, f"client-{index}") for index in range(self.client_count)]
         clients += [StreamWriter(self.session, self.keys, f"stream-{index}") for index in range(2)]
         clients += create_resending_clients(self.session, self.keys)
+        clients += self.dense_writers
         if self.bulk_rate_mib_s:
             clients += create_bulk_writers(self.session, self.keys, self.bulk_rate_mib_s)
         return [PipelineWorkload(self.session, self.keys).run_round, *(client.run_round for client in clients)]

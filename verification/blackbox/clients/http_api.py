@@ -1,6 +1,7 @@
 """An HTTP client that makes exactly one attempt at one node for each call."""
 
 import json
+import re
 from collections import defaultdict
 from http.client import HTTPConnection, HTTPException
 
@@ -17,6 +18,17 @@ class HttpApi:
         self, node: Node, path: str, body: Json | None = None, timeout_s: float = 7, token: str | None = None
     ) -> tuple[int | None, Json | None]:
         """Sends a POST if there is a body and a GET otherwise. Returns (None, None) if no reply arrives."""
+        code, content = self.exchange_bytes(node, path, body, timeout_s, token)
+        return code, None if code is None else json.loads(content)
+
+    def get_metric_sum(self, node: Node, name: str) -> float:
+        """Sums the series of one metric over its labels. Returns 0 if no reply arrives."""
+        _, content = self.exchange_bytes(node, "/metrics", None, 7, None)
+        return sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (.+)$", content.decode(), re.MULTILINE)))
+
+    def exchange_bytes(
+        self, node: Node, path: str, body: Json | None, timeout_s: float, token: str | None
+    ) -> tuple[int | None, bytes]:
         token = token or self.cluster.token
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         connection = self.acquire_connection(node)
@@ -30,9 +42,9 @@ class HttpApi:
         except (OSError, HTTPException):
             connection.close()
             self.idle_connections.pop(node, None)
-            return None, None
+            return None, b""
         self.idle_connections[node].append(connection)
-        return response.status, json.loads(content)
+        return response.status, content
 
     def acquire_connection(self, node: Node) -> HTTPConnection:
         try:

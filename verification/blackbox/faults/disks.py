@@ -11,8 +11,8 @@ from pathlib import Path
 from blackbox.clients.cluster_file import Node
 from blackbox.faults.injector import Injector
 
-TMPFS_SIZE = "400m"
-NEARLY_FULL_FREE_BYTES = 38 << 20  # Below a tenth of the tmpfs, and above one log segment.
+TMPFS_SIZE = "1000m"
+NEARLY_FULL_FREE_BYTES = 24 << 20  # Below half of the reserve, which is a twentieth of the tmpfs.
 
 
 def replace_disk(injector: Injector, role: str, kind: str) -> None:
@@ -150,22 +150,24 @@ def nearly_fill_disk(injector: Injector, cleanup: ExitStack) -> None:
 
 
 def fill_disk(injector: Injector, role: str, cleanup: ExitStack) -> None:
-    """Moves a node onto a tmpfs, keeps that full until the node exits, frees it and starts the node again."""
-    cluster, node = injector.cluster, injector.choose_node(role)
-    mount_point = move_to_tmpfs(injector, node, cleanup)
+    """Fills a node's disk until its log cannot grow. It must stay up, not count as usable, and recover with space."""
+    session, node = injector.session, injector.choose_node(role)
+    filler = move_to_tmpfs(injector, node, cleanup) / "filler"
 
-    def has_exited() -> bool:
-        fill_file_system(mount_point / "filler")
-        return process.poll() is not None
+    def is_log_blocked() -> bool:
+        fill_file_system(filler)
+        return "the log's disk is full" in (injector.cluster.directory / f"{node.name}.log").read_text()
+
+    def is_unhealthy() -> bool:
+        fill_file_system(filler)
+        return session.api.send_request(session.choose_node(), "/v1/health")[0] == 409
 
     with injector.record_fault(f"full disk of a {role}", [node]):
-        process = cluster.processes.pop(node.name)
-        cleanup.callback(process.kill)
-        injector.wait_until(f"{node.name} to exit", has_exited)
-        has_message = "stops: " in (cluster.directory / f"{node.name}.log").read_text()
-        injector.session.record.add_expectation(
-            "full-disk", "exit code and message", [process.returncode, has_message], [1, True]
-        )
+        injector.wait_until(f"the log of {node.name} to be blocked", is_log_blocked)
+        injector.wait_until(f"health to fail for {node.name}", is_unhealthy)
+        injector.stop_and_start([node])
         injector.wait_for_traffic()
-        (mount_point / "filler").unlink()
-        cluster.start_node(node)
+        exit_code = injector.cluster.processes[node.name].poll()
+        session.record.add_expectation("full-disk", f"exit code of {node.name}", exit_code, None)
+        filler.unlink()
+        injector.wait_until("health to pass", lambda: session.try_query("/v1/health"))

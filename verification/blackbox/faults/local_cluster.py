@@ -26,10 +26,10 @@ def find_base_port() -> int:
 
 
 class LocalCluster:
-    def __init__(self, cli: Cli, directory: Path) -> None:
+    def __init__(self, cli: Cli, directory: Path, chunk_count: int) -> None:
         self.cli = cli
         self.directory = directory
-        shape = "--hosts 127.0.0.1,127.0.0.1,127.0.0.1 --coordinators 3 --shards 8 --chunks 512".split()
+        shape = f"--hosts 127.0.0.1,127.0.0.1,127.0.0.1 --coordinators 3 --shards 8 --chunks {chunk_count}".split()
         cli.require_success("init", "--dir", directory, "--base-port", find_base_port(), *shape)
         self.file = ClusterFile(directory / "cluster.yaml")
         self.processes: dict[str, subprocess.Popen[bytes]] = {}

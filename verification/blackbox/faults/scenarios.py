@@ -3,11 +3,15 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 
-from blackbox.faults import disks, membership, overload, quorum_loss
+from blackbox.faults import disks, membership, overload, quorum_loss, transfers
 from blackbox.faults.injector import Injector
+from blackbox.faults.replica_reads import read_replicas
 
 ROLES = ("coordinator", "server")
 BULK_SCENARIOS = ("bulk",)
+DENSE_ROW_BYTES = {"dense": 320 << 20, "dense-membership": 200 << 20, "dense-short": 64 << 20}
+DENSE_CHUNK_COUNT = 64
+DEFAULT_CHUNK_COUNT = 512
 
 
 def run_short(injector: Injector, _: ExitStack) -> None:
@@ -65,6 +69,37 @@ def run_bulk(injector: Injector, _: ExitStack) -> None:
     injector.kill_all_nodes()
 
 
+def interrupt_copies(injector: Injector) -> None:
+    for name in injector.random.sample(list(transfers.INTERRUPTIONS), len(transfers.INTERRUPTIONS)):
+        transfers.interrupt_copy(injector, name)
+
+
+def run_dense_short(injector: Injector, _: ExitStack) -> None:
+    transfers.interrupt_copy(injector, "SIGSTOP of a peer")
+    node = transfers.interrupt_rebuild(injector, "kill -9 of the receiver", DENSE_ROW_BYTES["dense-short"])
+    read_replicas(injector, node)
+
+
+def run_dense(injector: Injector, _: ExitStack) -> None:
+    transfers.revert_disk(injector, lambda: interrupt_copies(injector))
+    transfers.set_server_rate(injector, 16 << 20)  # Keeps files in transit for longer.
+    interrupt_copies(injector)
+    transfers.set_server_rate(injector, 0)
+    for server in injector.cluster.file.get_nodes("server"):
+        read_replicas(injector, server)
+    for name in injector.random.sample(list(transfers.INTERRUPTIONS), 3):
+        read_replicas(injector, transfers.interrupt_rebuild(injector, name, DENSE_ROW_BYTES["dense"]))
+    disks.replace_disk(injector, "server", injector.random.choice(["old", "empty"]))
+    injector.kill_all_nodes()
+
+
+def run_dense_membership(injector: Injector, cleanup: ExitStack) -> None:
+    """With four servers, a donor's leader need not be a member of the recipient."""
+    run_membership(injector, cleanup)
+    membership.add_server(injector, "server-8")
+    interrupt_copies(injector)
+
+
 def run_membership(injector: Injector, _: ExitStack) -> None:
     membership.add_server(injector, "server-4")
     membership.add_shards(injector)
@@ -84,6 +119,9 @@ SCENARIOS: dict[str, Callable[[Injector, ExitStack], None]] = {
     "short": run_short,
     "bulk": run_bulk,
     "crashes": run_crashes,
+    "dense": run_dense,
+    "dense-membership": run_dense_membership,
+    "dense-short": run_dense_short,
     "disks": run_disks,
     "full-disk": run_full_disk,
     "membership": run_membership,

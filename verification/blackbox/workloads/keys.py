@@ -1,6 +1,8 @@
 """Chooses keys, and encodes values so that each identifies its write and reveals corruption."""
 
+import base64
 import bisect
+import hashlib
 import random
 import re
 import zlib
@@ -17,11 +19,17 @@ MOVING_TAG_COUNT = 12
 MAX_CONCURRENT_OPERATIONS = 4
 MAX_UNKNOWN_WRITES = 2
 MAX_OPERATIONS_PER_KEY = 300
-TOKEN_PATTERN = re.compile(r"v[0-9]+(\+[0-9]{1,7})?")
+TOKEN_PATTERN = re.compile(r"v[0-9]+([+*][0-9]{1,7})?")
 
 
 def encode_value(token: str) -> str:
-    """Pads `token` to about 100 bytes, 2 KiB (1 in 16) or 64 KiB (1 in 1,024). A suffix +N selects about N bytes."""
+    """Pads `token` to about 100 bytes, 2 KiB (1 in 16) or 64 KiB (1 in 1,024).
+
+    A suffix +N selects about N bytes, and *N as many that are pseudorandom.
+    """
+    if "*" in token:
+        padding = hashlib.shake_128(token.encode()).digest(int(token.partition("*")[2]) // 4 * 3)
+        return f"{token}|{base64.b64encode(padding).decode()}"
     checksum = zlib.crc32(token.encode())
     repeat_count = 8192 if checksum % 1024 == 0 else 256 if checksum % 16 == 0 else 12
     if "+" in token:

@@ -119,7 +119,8 @@ final class Startup implements AutoCloseable {
             StatusReply status = admin.withTimeout(QUERY_TIMEOUT).getStatus();
             waitReason = status.getServingShardCount() + " of " + status.getShardCount() + " shards serve";
             return status.getShardCount() > 0
-                    && (status.getServingShardCount() == status.getShardCount() || Restores.isUnfinished(status.getRestore()))
+                    && (status.getServingShardCount() == status.getShardCount()
+                            || Restores.isUnfinished(status.getRestore()))
                     && admin.withTimeout(QUERY_TIMEOUT).getShards().getShardsList().stream()
                             .allMatch(ShardSummary::hasLeader);
         } catch (AdminException e) {

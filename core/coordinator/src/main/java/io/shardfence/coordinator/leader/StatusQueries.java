@@ -44,8 +44,9 @@ record StatusQueries(
         ClusterState state = context.state();
         Topology topology = state.getTopology();
         List<GroupCondition> shards = health.assessShards();
-        int servingCount =
-                (int) shards.stream().filter(shard -> shard.isServing() && !state.restores.isUnfinished()).count();
+        int servingCount = (int) shards.stream()
+                .filter(shard -> shard.isServing() && !state.restores.isUnfinished())
+                .count();
         int unavailableCount = (int) shards.stream()
                 .filter(shard -> !shard.isAvailable() || state.restores.isUnfinished())
                 .count();
