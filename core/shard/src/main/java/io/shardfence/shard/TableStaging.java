@@ -7,6 +7,8 @@ import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.protocol.wire.TableState;
 import io.shardfence.raft.Replica;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,7 +60,10 @@ final class TableStaging {
         tables.fetchTable(request.toBuilder().addSources(donorNode).build(), onFetchEnd);
         int self = server.env().nodeId();
         int previous = self;
-        for (int node : listLivePeers()) {
+        List<Integer> chain = new ArrayList<>(listLivePeers());
+        // Each file takes another path, because a pair of machines has a lower limit than a machine.
+        Collections.rotate(chain, (int) request.getTable().getId());
+        for (int node : chain) {
             if (getState(node) != TableState.TABLE_STATE_HELD) {
                 List<Integer> sources = Stream.of(previous, self, donorNode)
                         .filter(source -> source != node)

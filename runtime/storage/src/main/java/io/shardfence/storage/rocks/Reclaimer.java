@@ -2,6 +2,7 @@ package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.CompactRangeOptions;
@@ -13,6 +14,15 @@ import org.rocksdb.RocksDBException;
  */
 final class Reclaimer {
     static final long ROUND_INTERVAL_MS = 2_000;
+
+    /**
+     * Compacting the ends of a range rewrites several files, and in a run of moves the next chunk would have let them be
+     * unlinked. So it waits until no range has been deleted for this many rounds, within the two limits below.
+     */
+    private static final int MIN_QUIET_ROUND_COUNT = 2;
+
+    private static final double MAX_DEFERRED_FREE_SHARE = 0.05;
+    private static final int MAX_DEFERRED_RANGE_COUNT = 256;
 
     private final StateDatabase database;
     private final StoreThreads threads;
@@ -26,6 +36,8 @@ final class Reclaimer {
     private final CompactRangeOptions rangeOptions;
     private final CompactRangeOptions sliceOptions;
     private long deadlineNs;
+    private long lastUnlinkSequence;
+    private long quietRoundCount;
 
     Reclaimer(
             StateDatabase database,
@@ -57,9 +69,9 @@ final class Reclaimer {
     private void runRound() throws RocksDBException {
         deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
         try {
-            long roundSequence = unlinkFiles();
+            unlinkFiles();
             if (!errors.isDiskFull()) {
-                compactGarbage(roundSequence);
+                compactGarbage();
             }
         } catch (RocksDBException e) {
             errors.handleError(e);
@@ -70,8 +82,7 @@ final class Reclaimer {
                 Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())), this::runRound);
     }
 
-    /** Returns the first sequence number of this round. */
-    private long unlinkFiles() throws RocksDBException {
+    private void unlinkFiles() throws RocksDBException {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         threads.writer.submit(() -> {
             if (deletedRanges.hasRangeAbove(flusher.getDurableSequence())) {
@@ -81,18 +92,22 @@ final class Reclaimer {
             }
         });
         threads.awaitResult(durable);
-        return callOnWriter(() -> {
-            long sequence = database.rocks.getLatestSequenceNumber() + 1;
+        callOnWriter(() -> {
             deletedRanges.unlinkFiles(flusher.getDurableSequence());
-            return sequence;
+            return true;
         });
     }
 
-    private void compactGarbage(long roundSequence) throws RocksDBException {
-        for (RangeMap.Entry<DeletedRanges.Deletion> entry : callOnWriter(deletedRanges::listCompactableRanges)) {
-            // A range that is still growing waits, because its next part may complete the file at its end.
-            boolean settled = entry.value().unlinkSequence() < roundSequence || monitor.isSpaceLow();
-            if (spansTablePrefixes(entry.range()) || settled) {
+    private void compactGarbage() throws RocksDBException {
+        List<RangeMap.Entry<DeletedRanges.Deletion>> ranges = callOnWriter(deletedRanges::listCompactableRanges);
+        long unlinkSequence = ranges.stream()
+                .mapToLong(entry -> entry.value().unlinkSequence())
+                .reduce(lastUnlinkSequence, Math::max);
+        quietRoundCount = unlinkSequence > lastUnlinkSequence ? 0 : quietRoundCount + 1;
+        lastUnlinkSequence = unlinkSequence;
+        boolean isDue = quietRoundCount >= MIN_QUIET_ROUND_COUNT || monitor.isSpaceLow() || holdsMuchSpace(ranges);
+        for (RangeMap.Entry<DeletedRanges.Deletion> entry : ranges) {
+            if (isDue || spansTablePrefixes(entry.range())) {
                 compactLargeRange(entry);
                 if (isRoundOver()) {
                     return;
@@ -108,6 +123,14 @@ final class Reclaimer {
                 slice = isRoundOver() ? null : fullCompaction.takeSlice()) {
             compactRange(slice, sliceOptions);
         }
+    }
+
+    private boolean holdsMuchSpace(List<RangeMap.Entry<DeletedRanges.Deletion>> ranges) {
+        return ranges.size() > MAX_DEFERRED_RANGE_COUNT
+                || ranges.stream()
+                                .mapToLong(entry -> database.estimateTableBytes(entry.range()))
+                                .sum()
+                        > MAX_DEFERRED_FREE_SHARE * monitor.getUsage().freeBytes();
     }
 
     private void compactLargeRange(RangeMap.Entry<DeletedRanges.Deletion> entry) throws RocksDBException {
