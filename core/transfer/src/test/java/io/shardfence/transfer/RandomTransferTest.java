@@ -71,7 +71,7 @@ class RandomTransferTest {
                 cluster.scheduler.runFor(random.nextInt(200));
             }
             cluster.network.unblockAllLinks();
-            replicas.forEach(node -> node.disk.setFull(false));
+            replicas.forEach(node -> node.disk.resetCapacity());
             while (goals.stream().filter(goal -> !goal.fetchIfIdle()).count() > 0) {
                 assertThat(cluster.scheduler.getNowMs()).isLessThan(TransferCluster.TIMEOUT_MS);
                 cluster.scheduler.runFor(500);
@@ -92,7 +92,7 @@ class RandomTransferTest {
                 case 1 -> cluster.network.blockLink(1 + random.nextInt(4), node.id);
                 case 2 -> cluster.network.unblockAllLinks();
                 case 3 -> node.disk.stall(random.nextInt(2_000));
-                case 4 -> node.disk.setFull(random.nextInt(3) == 0);
+                case 4 -> node.disk.setCapacity(random.nextInt(3) == 0 ? 0 : Long.MAX_VALUE);
                 case 5 -> goal.cancelFetch();
                 case 6 -> {
                     goal.cancelFetch();

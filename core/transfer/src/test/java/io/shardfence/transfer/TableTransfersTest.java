@@ -200,13 +200,13 @@ class TableTransfersTest {
 
     @Test
     void fullDiskRefusesTheFetchOrEndsIt() {
-        first.disk.setFull(true);
+        first.disk.setCapacity(0);
         assertThat(first.fetch(table, LABEL, donor).await()).isEqualTo(Outcome.NO_SPACE);
         assertThat(donor.transfers.getSentByteCount()).isZero();
 
         Result result = second.fetch(table, LABEL, donor);
         result.awaitBytes(FILE_BYTES / 2);
-        second.disk.setFull(true);
+        second.disk.setCapacity(0);
         assertThat(result.await()).isEqualTo(Outcome.NO_SPACE);
         assertThat(second.files.getReservedByteCount()).isZero();
     }

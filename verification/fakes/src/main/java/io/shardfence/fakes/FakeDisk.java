@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.env.KeyRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,8 @@ public final class FakeDisk {
     private static final int SYNCS_PER_FLUSH = 8;
     private static final int SLOW_READ_ODDS = 50;
     private static final int SLOW_READ_FACTOR = 30;
+    private static final long FLUSH_RETRY_INTERVAL_MS = 100;
+    private static final long MAX_RECLAIM_DELAY_US = 2_000_000;
 
     private final FakeScheduler scheduler;
     private final RandomGenerator random;
@@ -24,18 +27,21 @@ public final class FakeDisk {
     private final List<Object> activeStalls = new ArrayList<>();
     private final TableImage tableImage = new TableImage();
     private final StateHistory stateHistory = new StateHistory();
+    private final SpaceLedger space;
+    private final List<KeyRange> corruptRanges = new ArrayList<>();
+    private Consumer<DiskProbe> probeListener = probe -> {};
     private LogImage durableLog = new LogImage();
     private @Nullable FakeProcess owner;
     private long minSyncDelayUs = 200;
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
     private boolean writeStalled;
-    private boolean full;
     private boolean corrupt;
 
     public FakeDisk(FakeScheduler scheduler) {
         this.scheduler = scheduler;
         random = scheduler.createRandom();
+        space = new SpaceLedger(scheduler, tableImage);
     }
 
     /** Returns a healthy disk with what a crash would leave now. Used later, it is an old disk. */
@@ -68,7 +74,7 @@ public final class FakeDisk {
         return endStall;
     }
 
-    /** A nearly full disk, or background work that is behind: writes succeed, but the store reports congestion. */
+    /** Writes succeed, but the store reports both congestion and a nearly full disk, whatever the capacity. */
     public void setCongested(boolean congested) {
         this.congested = congested;
     }
@@ -78,9 +84,30 @@ public final class FakeDisk {
         this.writeStalled = writeStalled;
     }
 
-    /** While the disk is full, a sync or flush fails and crashes the process. */
-    public void setFull(boolean full) {
-        this.full = full;
+    /**
+     * Limits the bytes of the log, the state and the table files together. As the disk fills, it refuses table files,
+     * then reports that it is nearly full, and at last stalls flushes and crashes the process at a sync of the log.
+     */
+    public void setCapacity(long capacityBytes) {
+        space.setCapacity(capacityBytes);
+    }
+
+    public void resetCapacity() {
+        space.setCapacity(SpaceLedger.DEFAULT_CAPACITY_BYTES);
+    }
+
+    /** Includes the deleted rows whose space is not back yet. */
+    public long getUsedByteCount() {
+        return space.getUsedByteCount();
+    }
+
+    public void setProbeListener(Consumer<DiskProbe> listener) {
+        probeListener = listener;
+    }
+
+    /** Damages the state in {@code range}, until a range deletion that encloses it. */
+    public void corruptRange(KeyRange range) {
+        corruptRanges.add(range);
     }
 
     /** Damages the contents for good. The next read crashes the process, and opening a store throws. */
@@ -93,7 +120,28 @@ public final class FakeDisk {
     }
 
     boolean isCongested() {
-        return congested || full;
+        return congested || space.isFull();
+    }
+
+    boolean isNearlyFull() {
+        boolean nearlyFull = space.isNearlyFull();
+        if (nearlyFull) {
+            probeListener.accept(space.getGarbageByteCount() > 0 ? DiskProbe.SPACE_NOT_YET_RECLAIMED : DiskProbe.RESERVE_REACHED);
+        }
+        return congested || nearlyFull;
+    }
+
+    SpaceLedger getSpace() {
+        return space;
+    }
+
+    List<KeyRange> getCorruptRanges() {
+        return corruptRanges;
+    }
+
+    void commitState(StateImage image) {
+        stateHistory.addBatch(image);
+        space.setStateByteCount(image.byteCount(), random.nextLong(MAX_RECLAIM_DELAY_US));
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -109,6 +157,7 @@ public final class FakeDisk {
         persistLogWrites(random.nextBoolean() ? 0 : random.nextInt(unsyncedLogWrites.size() + 1));
         unsyncedLogWrites.clear();
         stateHistory.recover(random);
+        space.setStateByteCount(stateHistory.getDurableImage().byteCount(), MAX_RECLAIM_DELAY_US);
     }
 
     void checkReadable(FakeProcess process) {
@@ -123,16 +172,11 @@ public final class FakeDisk {
     }
 
     long getAvailableTableByteCount() {
-        return full ? 0 : Long.MAX_VALUE;
+        return space.getAvailableTableByteCount();
     }
 
-    /** Unlike a sync of the log, the operation does not crash the process on a full disk. */
     void scheduleTableOperation(FakeProcess process, Runnable operation) {
-        if (activeStalls.isEmpty()) {
-            process.scheduleUs(random.nextLong(minSyncDelayUs, maxSyncDelayUs + 1), operation);
-        } else {
-            stalledRequests.add(() -> scheduleTableOperation(process, operation));
-        }
+        scheduleCompletion(process, 1, operation);
     }
 
     LogImage copyDurableLog() {
@@ -144,7 +188,7 @@ public final class FakeDisk {
     }
 
     boolean isWriteStalled() {
-        return writeStalled;
+        return writeStalled || space.isFull();
     }
 
     boolean drawCacheHit() {
@@ -176,27 +220,33 @@ public final class FakeDisk {
     void syncLog(FakeProcess process, Runnable onDurable) {
         int writeCount = unsyncedLogWrites.size();
         scheduleCompletion(process, 1, () -> {
-            persistLogWrites(writeCount);
-            onDurable.run();
+            if (space.isFull()) {
+                probeListener.accept(DiskProbe.LOG_SYNC_WITHOUT_SPACE);
+                process.crash();
+            } else {
+                persistLogWrites(writeCount);
+                onDurable.run();
+            }
         });
     }
 
     void scheduleFlush(FakeProcess process, Runnable completion) {
-        scheduleCompletion(process, SYNCS_PER_FLUSH, completion);
-    }
-
-    private void scheduleCompletion(FakeProcess process, int syncCount, Runnable completion) {
-        if (!activeStalls.isEmpty()) {
-            stalledRequests.add(() -> scheduleCompletion(process, syncCount, completion));
-            return;
-        }
-        process.scheduleUs(syncCount * random.nextLong(minSyncDelayUs, maxSyncDelayUs + 1), () -> {
-            if (full) {
-                process.crash();
+        scheduleCompletion(process, SYNCS_PER_FLUSH, () -> {
+            if (space.isFull()) {
+                probeListener.accept(DiskProbe.FLUSH_WITHOUT_SPACE);
+                process.schedule(FLUSH_RETRY_INTERVAL_MS, () -> scheduleFlush(process, completion));
             } else {
                 completion.run();
             }
         });
+    }
+
+    private void scheduleCompletion(FakeProcess process, int syncCount, Runnable completion) {
+        if (activeStalls.isEmpty()) {
+            process.scheduleUs(syncCount * random.nextLong(minSyncDelayUs, maxSyncDelayUs + 1), completion);
+        } else {
+            stalledRequests.add(() -> scheduleCompletion(process, syncCount, completion));
+        }
     }
 
     private void persistLogWrites(int count) {

@@ -21,6 +21,7 @@ public final class FakeLogStore implements LogStore {
         this.process = process;
         disk.mount(process);
         image = disk.copyDurableLog();
+        disk.getSpace().setLogByteCount(image::getByteCount);
     }
 
     @Override

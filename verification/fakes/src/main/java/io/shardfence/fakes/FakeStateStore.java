@@ -20,6 +20,7 @@ public final class FakeStateStore implements StateStore {
     private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
 
     private StateImage image;
+    private @Nullable Consumer<KeyRange> corruptionListener;
     private long uncommittedByteCount;
     private long backgroundBytesPerSecond;
     private int openSnapshotCount;
@@ -42,13 +43,13 @@ public final class FakeStateStore implements StateStore {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        disk.checkReadable(process);
+        checkReadable(KeyRange.createClosed(key, key));
         return image.get(key);
     }
 
     @Override
     public void scan(byte[] start, byte[] end, Visitor visitor) {
-        disk.checkReadable(process);
+        checkReadable(new KeyRange(start, end));
         runningScanCount++;
         try {
             image.scan(start, end, visitor);
@@ -67,7 +68,7 @@ public final class FakeStateStore implements StateStore {
             keys.forEach(key -> values.add((process.getRandom().nextBoolean() ? imageAtCall : image).get(key)));
             onValues.accept(values);
         };
-        if (disk.drawCacheHit()) {
+        if (disk.getCorruptRanges().isEmpty() && disk.drawCacheHit()) {
             completion.run();
         } else {
             scheduleRead(
@@ -90,7 +91,9 @@ public final class FakeStateStore implements StateStore {
     @Override
     public void deleteRange(byte[] start, byte[] end) {
         recordWrite(start.length + end.length);
-        image = image.deleteRange(new KeyRange(start, end));
+        KeyRange range = new KeyRange(start, end);
+        image = image.deleteRange(range);
+        disk.getCorruptRanges().removeIf(range::encloses);
     }
 
     /** A file that a fault has damaged since it was verified stops the process. */
@@ -118,7 +121,7 @@ public final class FakeStateStore implements StateStore {
     @Override
     public void commit() {
         if (uncommittedByteCount > 0 && !process.isCrashed()) {
-            history.addBatch(image);
+            disk.commitState(image);
         }
         uncommittedByteCount = 0;
     }
@@ -147,7 +150,7 @@ public final class FakeStateStore implements StateStore {
 
     @Override
     public boolean isDiskNearlyFull() {
-        return disk.isCongested();
+        return disk.isNearlyFull();
     }
 
     @Override
@@ -157,7 +160,7 @@ public final class FakeStateStore implements StateStore {
 
     @Override
     public DiskUsage getDiskUsage() {
-        return new DiskUsage(1L << 40, (1L << 40) - image.byteCount(), image.byteCount(), 0, 0);
+        return disk.getSpace().getUsage();
     }
 
     @Override
@@ -166,7 +169,9 @@ public final class FakeStateStore implements StateStore {
     }
 
     @Override
-    public void setCorruptionListener(Consumer<KeyRange> listener) {}
+    public void setCorruptionListener(Consumer<KeyRange> listener) {
+        corruptionListener = listener;
+    }
 
     @Override
     public FakeTableFiles getTableFiles() {
@@ -191,7 +196,33 @@ public final class FakeStateStore implements StateStore {
     }
 
     void scheduleRead(List<KeyRange> ranges, Runnable completion) {
-        disk.scheduleRead(process, completion);
+        disk.scheduleRead(process, () -> {
+            KeyRange corruptRange = findCorruptRange(ranges);
+            if (corruptRange == null) {
+                completion.run();
+            } else if (corruptionListener != null) {
+                corruptionListener.accept(corruptRange);
+            } else {
+                process.crash();
+            }
+        });
+    }
+
+    private @Nullable KeyRange findCorruptRange(List<KeyRange> ranges) {
+        for (KeyRange corruptRange : disk.getCorruptRanges()) {
+            if (ranges.stream().anyMatch(corruptRange::overlaps)) {
+                return corruptRange;
+            }
+        }
+        return null;
+    }
+
+    private void checkReadable(KeyRange range) {
+        disk.checkReadable(process);
+        if (findCorruptRange(List.of(range)) != null) {
+            process.crash();
+            throw new DiskFailureException("checksum mismatch in " + range);
+        }
     }
 
     private void recordWrite(int byteCount) {

@@ -1,5 +1,8 @@
 package io.shardfence.fakes;
 
+import java.util.ArrayList;
+import io.shardfence.protocol.env.KeyRange;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,7 +38,7 @@ class FakeDiskTest {
     }
 
     @Test
-    void crashKeepsTheLastCheckpointOrTheRunningOne() {
+    void crashKeepsTheLastFlushOrALaterBatch() {
         state.put(KEY, new byte[] {1});
         state.flush(() -> {});
         scheduler.runFor(100);
@@ -64,12 +67,73 @@ class FakeDiskTest {
     @Test
     void fullDiskCrashesTheProcessInsteadOfConfirming() {
         AtomicBoolean confirmed = new AtomicBoolean();
-        disk.setFull(true);
+        disk.setCapacity(0);
         log.sync(() -> confirmed.set(true));
 
         scheduler.waitUntil(process::isCrashed, 10);
 
         assertThat(confirmed).isFalse();
+    }
+
+    @Test
+    void fillingDiskRefusesTablesThenGrowthThenFlushesAndRecoversAfterADeletion() {
+        disk.setCapacity(1_000);
+        log.append(0, 1, 1, ByteString.copyFrom(new byte[100]));
+        state.getTableFiles().addFile(ByteString.copyFrom(new byte[100]));
+        assertThat(state.getTableFiles().hasSpace(100)).isTrue();
+
+        growStateTo(900);
+        assertThat(state.getTableFiles().hasSpace(100)).isFalse();
+        assertThat(state.isDiskNearlyFull()).isFalse();
+        growStateTo(960);
+        assertThat(state.isDiskNearlyFull()).isTrue();
+        assertThat(state.isWriteStalled()).isFalse();
+        growStateTo(1_000);
+        AtomicBoolean durable = new AtomicBoolean();
+        state.flush(() -> durable.set(true));
+        assertThat(scheduler.runUntil(durable::get, 1_000)).isFalse();
+
+        state.deleteRange(KEY, new byte[] {2});
+        state.commit();
+
+        assertThat(state.isWriteStalled()).as("the space is not back at once").isTrue();
+        scheduler.waitUntil(durable::get, 3_000);
+        assertThat(state.isDiskNearlyFull()).isFalse();
+    }
+
+    @Test
+    void crashMayKeepAnIngestionWithoutItsBatch() {
+        state.put(KEY, KEY);
+        KeyRange range = KeyRange.createClosed(KEY, KEY);
+        byte[] newKey = {2};
+        state.openSnapshot(range).exportTable(List.of(range), 1, newKey, 100, export -> state.ingestTable(export.table().getId()));
+        scheduler.waitUntil(() -> state.get(newKey) != null, 100);
+
+        Stream<String> contents = Stream.generate(() -> new FakeStateStore(disk.copy(), scheduler.createProcess()))
+                .map(store -> store.getKeyCount() + " " + (store.get(newKey) != null));
+
+        assertThat(contents.limit(100).distinct()).containsExactlyInAnyOrder("0 false", "1 true");
+    }
+
+    @Test
+    void corruptRangeIsReportedUntilItIsDeleted() {
+        KeyRange range = new KeyRange(KEY, new byte[] {2});
+        List<Object> events = new ArrayList<>();
+        state.setCorruptionListener(events::add);
+        disk.corruptRange(range);
+
+        state.read(List.of(KEY), values -> events.add("first read"));
+        scheduler.runFor(100);
+        state.deleteRange(range.start(), range.end());
+        state.read(List.of(KEY), values -> events.add("second read"));
+        scheduler.runFor(100);
+
+        assertThat(events).containsExactly(range, "second read");
+    }
+
+    private void growStateTo(long usedByteCount) {
+        state.put(new byte[] {1, (byte) state.getKeyCount()}, new byte[(int) (usedByteCount - disk.getUsedByteCount() - 2)]);
+        state.commit();
     }
 
     @Test

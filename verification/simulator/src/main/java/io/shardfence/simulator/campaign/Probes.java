@@ -1,6 +1,7 @@
 package io.shardfence.simulator.campaign;
 
 import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.fakes.DiskProbe;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.routing.ClientProbe;
 import io.shardfence.shard.state.ShardProbe;
@@ -23,6 +24,7 @@ final class Probes {
         return Stream.<Enum<?>[]>of(
                         RaftProbe.values(),
                         TransferProbe.values(),
+ DiskProbe.values(),
                         CoordinatorProbe.values(),
                         ShardProbe.values(),
                         ClientProbe.values(),

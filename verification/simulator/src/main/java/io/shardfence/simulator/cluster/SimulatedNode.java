@@ -187,6 +187,7 @@ public final class SimulatedNode {
 
     private void startLogic(FakePort port) {
         Environment env = port.createEnvironment(cluster.createTracer(this));
+        disk.setProbeListener(cluster::hitProbe);
         FakeLogStore logStore = new FakeLogStore(disk, process);
         stateStore = new FakeStateStore(disk, process);
         stateStore

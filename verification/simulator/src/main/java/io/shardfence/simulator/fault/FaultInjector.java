@@ -187,7 +187,8 @@ public final class FaultInjector {
                 files.setLacksSpace(true);
                 yield () -> files.setLacksSpace(false);
             }
-            case FULL_DISK -> NodeFaults.fillDisk(node);
+            case WRITE_STALL -> NodeFaults.stallWrites(node);
+            case FULL_DISK -> NodeFaults.fillDisk(node, random);
             case CORRUPT_DISK -> wrongDisks.corruptDisk(node);
             case TABLE_FILE_DAMAGE -> wrongDisks.damageTableFiles(node);
             case OLD_DISK -> wrongDisks.installOldDisk(node);

@@ -36,6 +36,7 @@ public enum FaultKind {
     DISK_STALL(3),
     DISK_CONGESTION(1),
     NO_SPACE_FOR_TABLE_FILES(2),
+    WRITE_STALL(1),
     FULL_DISK(1),
     CORRUPT_DISK(1),
     /** Loses, tears or corrupts the table files outside the store, in a crash. */

@@ -4,6 +4,7 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Begins faults of processes and disks. Each method returns the action that ends its fault. */
 public final class NodeFaults {
@@ -47,11 +48,19 @@ public final class NodeFaults {
         return () -> disk.setCongested(false);
     }
 
-    static Runnable fillDisk(SimulatedNode node) {
+    static Runnable stallWrites(SimulatedNode node) {
         FakeDisk disk = node.getDisk();
-        disk.setFull(true);
+        disk.setWriteStalled(true);
+        return () -> disk.setWriteStalled(false);
+    }
+
+    /** Leaves no space at all, or a little that the node uses up or gives back by itself. */
+    static Runnable fillDisk(SimulatedNode node, RandomGenerator random) {
+        FakeDisk disk = node.getDisk();
+        long usedByteCount = disk.getUsedByteCount();
+        disk.setCapacity(random.nextInt(3) == 0 ? 0 : usedByteCount + random.nextLong(1 + usedByteCount / 4));
         return () -> {
-            disk.setFull(false);
+            disk.resetCapacity();
             node.start();
         };
     }
