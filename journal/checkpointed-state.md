@@ -1,5 +1,7 @@
 # State is durable only at checkpoints
 
+Replaced by [leveled-state-store.md](leveled-state-store.md). Commit dbdb1c3 has this design.
+
 ## Problem
 
 A shard write changes a row, a deduplication record, a session floor, a chunk digest, the shard's byte count and the applied

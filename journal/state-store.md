@@ -1,5 +1,7 @@
 # Configuring RocksDB for checkpointed state
 
+Replaced by [leveled-state-store.md](leveled-state-store.md). Commit dbdb1c3 has this design.
+
 The state store has no write-ahead log ([checkpointed-state.md](checkpointed-state.md)), so a flush anywhere but in a
 checkpoint would save rows that are ahead of the saved applied indexes.
 

@@ -29,8 +29,8 @@ public record NodeEntry(
         int storageMemoryMib) {
     static final int MAX_PORT = 65_535;
 
-    /** Safe for many nodes on one machine. The page cache serves what the block cache misses. */
-    static final int DEFAULT_STORAGE_MEMORY_MIB = 256;
+    /** Safe for many nodes on one machine, because the cache fills only as rows are read. */
+    static final int DEFAULT_STORAGE_MEMORY_MIB = 512;
 
     static final int MIN_STORAGE_MEMORY_MIB = 16;
     static final int MAX_STORAGE_MEMORY_MIB = 1 << 20;

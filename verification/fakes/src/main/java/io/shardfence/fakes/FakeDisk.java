@@ -126,7 +126,8 @@ public final class FakeDisk {
     boolean isNearlyFull() {
         boolean nearlyFull = space.isNearlyFull();
         if (nearlyFull) {
-            probeListener.accept(space.getGarbageByteCount() > 0 ? DiskProbe.SPACE_NOT_YET_RECLAIMED : DiskProbe.RESERVE_REACHED);
+            probeListener.accept(
+                    space.getGarbageByteCount() > 0 ? DiskProbe.SPACE_NOT_YET_RECLAIMED : DiskProbe.RESERVE_REACHED);
         }
         return congested || nearlyFull;
     }

@@ -1,9 +1,10 @@
 package io.shardfence.fakes;
 
-import java.util.ArrayList;
 import io.shardfence.protocol.env.DiskUsage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+
 /** The capacity of a {@link FakeDisk}, which the log, the state and the table files share. */
 final class SpaceLedger {
     static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
@@ -51,7 +52,8 @@ final class SpaceLedger {
 
     DiskUsage getUsage() {
         long freeBytes = Math.max(0, capacityBytes - getUsedByteCount());
-        return new DiskUsage(capacityBytes, freeBytes, stateByteCount + getGarbageByteCount(), 0, capacityBytes / RESERVE_DIVISOR);
+        return new DiskUsage(
+                capacityBytes, freeBytes, stateByteCount + getGarbageByteCount(), 0, capacityBytes / RESERVE_DIVISOR);
     }
 
     boolean isFull() {

@@ -1,12 +1,12 @@
 package io.shardfence.fakes;
 
-import java.util.ArrayList;
-import io.shardfence.protocol.env.KeyRange;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -106,7 +106,13 @@ class FakeDiskTest {
         state.put(KEY, KEY);
         KeyRange range = KeyRange.createClosed(KEY, KEY);
         byte[] newKey = {2};
-        state.openSnapshot(range).exportTable(List.of(range), 1, newKey, 100, export -> state.ingestTable(export.table().getId()));
+        state.openSnapshot(range)
+                .exportTable(
+                        List.of(range),
+                        1,
+                        newKey,
+                        100,
+                        export -> state.ingestTable(export.table().getId()));
         scheduler.waitUntil(() -> state.get(newKey) != null, 100);
 
         Stream<String> contents = Stream.generate(() -> new FakeStateStore(disk.copy(), scheduler.createProcess()))
@@ -132,7 +138,9 @@ class FakeDiskTest {
     }
 
     private void growStateTo(long usedByteCount) {
-        state.put(new byte[] {1, (byte) state.getKeyCount()}, new byte[(int) (usedByteCount - disk.getUsedByteCount() - 2)]);
+        state.put(
+                new byte[] {1, (byte) state.getKeyCount()},
+                new byte[(int) (usedByteCount - disk.getUsedByteCount() - 2)]);
         state.commit();
     }
 

@@ -38,7 +38,7 @@ final class DeletedRanges {
     DeletedRanges(StateDatabase database) throws RocksDBException {
         this.database = database;
         List<KeyRange> ranges = StoreRecord.decode(database.rocks.get(StoreRecord.KEY), database.directory);
-        ranges.forEach(this::addLargeRange);
+        ranges.forEach(range -> largeRanges.put(range, new Deletion(0, NOT_UNLINKED)));
         writeTombstones(ranges);
     }
 

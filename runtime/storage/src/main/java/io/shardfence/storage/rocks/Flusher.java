@@ -14,6 +14,7 @@ final class Flusher {
 
     private final StateDatabase database;
     private final StoreThreads threads;
+    private final DeletedRanges deletedRanges;
     private final FlushOptions options;
     private List<Runnable> waitingCallbacks = new ArrayList<>();
     private List<Runnable> runningCallbacks = List.of();
@@ -22,7 +23,8 @@ final class Flusher {
     private long startTimeNs;
     private boolean pollScheduled;
 
-    Flusher(StateDatabase database, StoreThreads threads) {
+    Flusher(StateDatabase database, StoreThreads threads, DeletedRanges deletedRanges) {
+        this.deletedRanges = deletedRanges;
         this.database = database;
         this.threads = threads;
         // With these two, flush() switches the memtable and returns without waiting for anything.
@@ -84,7 +86,8 @@ final class Flusher {
             }
         } else if (System.nanoTime() - startTimeNs > RETRY_INTERVAL_NS
                 && database.rocks.getLongProperty("rocksdb.num-running-flushes") == 0) {
-            // RocksDB does not repeat a flush that failed.
+            // RocksDB does not repeat a flush that failed. The writer and the reclaimer may both be waiting for it.
+            unlinkDeletedFiles();
             startFlush();
         }
         if (!pollScheduled && (flushing || !runningCallbacks.isEmpty() || !waitingCallbacks.isEmpty())) {
@@ -93,6 +96,16 @@ final class Flusher {
                 pollScheduled = false;
                 poll();
             });
+        }
+    }
+
+    private void unlinkDeletedFiles() throws RocksDBException {
+        try {
+            deletedRanges.unlinkFiles(durableSequence);
+        } catch (RocksDBException e) {
+            if (!StateDatabase.isDiskFull(e.getStatus())) {
+                throw e;
+            }
         }
     }
 

@@ -6,9 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Supplier;
 import org.rocksdb.AbstractNativeReference;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
@@ -25,18 +23,15 @@ final class RocksInstance implements AutoCloseable {
     private final Options options;
 
     RocksInstance(Path directory) {
-        this(directory, ColumnFamilyOptions::new);
-    }
-
-    RocksInstance(Path directory, Supplier<ColumnFamilyOptions> baseOptions) {
         this.directory = directory;
         NativeLibrary.load(directory.resolveSibling("cache"));
-        options = registerResource(new Options(registerResource(new DBOptions()), registerResource(baseOptions.get())))
+        options = registerResource(new Options(
+                        registerResource(new DBOptions()), registerResource(StateDatabase.createBaseOptions())))
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setAllowConcurrentMemtableWrite(false)
                 .setArenaBlockSize(1 << 20)
-                // A stalled write would block the event loop. Callers shed load instead.
+                // A stalled write would block the retry of a failed flush. The writer thread waits by itself instead.
                 .setMaxWriteBufferNumber(64)
                 .setLevel0SlowdownWritesTrigger(NEVER)
                 .setLevel0StopWritesTrigger(NEVER)

@@ -96,7 +96,7 @@ final class RocksSnapshot implements StoreSnapshot {
         try (TableWriter writer = new TableWriter(context.database(), context.tableFiles(), maxBytes)) {
             return writer.finish(visitRows(
                     ranges,
-                    () -> new ReadOptions().setFillCache(false),
+                    () -> new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES),
                     (key, cursor) -> !closed
                             && writer.addRow(StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix), cursor)));
         } catch (RocksDBException e) {

@@ -49,7 +49,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     RocksStateStore(
             Path directory, StateStoreOptions options, Executor logicExecutor, StoreDisk disk, long reclaimIntervalMs) {
         tableFiles = new DiskTableFiles(directory.resolve("tables"), logicExecutor);
-        RocksInstance instance = new RocksInstance(directory, StateDatabase::createBaseOptions);
+        RocksInstance instance = new RocksInstance(directory);
         threads = new StoreThreads(instance, logicExecutor);
         CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();
         errors = new BackgroundErrors(threads, () -> threads.awaitResult(openedDatabase));
@@ -59,7 +59,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     directory,
                     sizes,
                     options.partitionsTables(),
-                    disk.supportsDirectWrites(),
+                    disk.supportsDirectIo(),
                     instance,
                     errors.createListener(threads.monitor::submit));
             openedDatabase.complete(database.rocks);
@@ -73,7 +73,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     ? instance.createError("open", error)
                     : StorageException.forFailure("cannot open " + directory, e);
         }
-        flusher = new Flusher(database, threads);
+        flusher = new Flusher(database, threads, deletedRanges);
         writer = new StoreWriter(database, threads, flusher, deletedRanges, monitor, errors);
         reader = new PointReader(database, threads, errors);
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);

@@ -38,6 +38,7 @@ import org.rocksdb.WriteOptions;
 /** The RocksDB database of a state store, and its configuration. See journal/leveled-state-store.md. */
 final class StateDatabase {
     static final int LAST_LEVEL = 6;
+    static final long READAHEAD_BYTES = 512 << 10;
 
     /** Level 0 is compacted at this many full memtables, or this many files of any size. */
     private static final int LEVEL0_MEMTABLE_COUNT = 4;
@@ -64,7 +65,7 @@ final class StateDatabase {
             Path directory,
             StoreSizes sizes,
             boolean partitionsTables,
-            boolean directWrites,
+            boolean directIo,
             RocksInstance instance,
             AbstractEventListener listener) {
         this.directory = directory;
@@ -78,7 +79,7 @@ final class StateDatabase {
             throw instance.createError("open", e);
         }
         exportOptions = instance.registerResource(new EnvOptions())
-                .setUseDirectWrites(directWrites)
+                .setUseDirectWrites(directIo)
                 .setBytesPerSync(1 << 20);
         writeOptions = instance.registerResource(new WriteOptions()).setDisableWAL(true);
         configureCompaction(instance.getOptions());
@@ -97,7 +98,9 @@ final class StateDatabase {
                 .setMaxOpenFiles(sizes.getOpenFileCount())
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setMaxManifestFileSize(sizes.getTableFileBytes())
-                .setUseDirectIoForFlushAndCompaction(directWrites)
+                .setUseDirectIoForFlushAndCompaction(directIo)
+                .setUseDirectReads(directIo)
+                .setCompactionReadaheadSize(READAHEAD_BYTES)
                 .setRateLimiter(rateLimiter)
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.

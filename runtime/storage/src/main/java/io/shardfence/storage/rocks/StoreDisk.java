@@ -8,8 +8,8 @@ interface StoreDisk {
 
     long getFreeBytes();
 
-    /** Direct writes cost a tenth of the CPU time, and leave no dirty pages in front of the log's fsync. */
-    boolean supportsDirectWrites();
+    /** Direct I/O costs less CPU time, and leaves no dirty pages in front of the log's fsync. */
+    boolean supportsDirectIo();
 
     /** {@code directory} must exist before the first call. */
     static StoreDisk forDirectory(Path directory) {
@@ -25,7 +25,7 @@ interface StoreDisk {
             }
 
             @Override
-            public boolean supportsDirectWrites() {
+            public boolean supportsDirectIo() {
                 return true;
             }
         };

@@ -107,9 +107,7 @@ final class StoreWriter {
         }
         // The sort is stable, so the latest write of a key comes first. Sorted keys also enter the memtable faster.
         Collections.sort(points);
-        while (monitor.isCompactionBehind()) {
-            flusher.waitBriefly();
-        }
+        awaitCompaction();
         flusher.awaitMemtableSpace();
         try (WriteBatch batch = new WriteBatch(points.stream()
                 .mapToInt(point -> point.getByteCount() + Long.BYTES)
@@ -121,6 +119,12 @@ final class StoreWriter {
             deletedRanges.addRecordIfChanged(batch);
             monitor.recordWrite(batch.getDataSize());
             retryWhileDiskIsFull(() -> database.rocks.write(database.writeOptions, batch));
+        }
+    }
+
+    private void awaitCompaction() throws RocksDBException {
+        while (monitor.isCompactionBehind()) {
+            flusher.waitBriefly();
         }
     }
 
@@ -183,6 +187,8 @@ final class StoreWriter {
         if (!earlierWrites.isEmpty()) {
             writeBatch(earlierWrites);
         }
+        // A file that overlaps others goes to level 0.
+        awaitCompaction();
         deletedRanges.excludeRange(range);
         retryWhileDiskIsFull(() -> {
             try {
@@ -245,7 +251,6 @@ final class StoreWriter {
                 }
             }
             threads.sleep(RETRY_INTERVAL_MS);
-            flusher.poll();
         }
     }
 

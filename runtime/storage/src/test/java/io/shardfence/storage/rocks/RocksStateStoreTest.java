@@ -45,11 +45,7 @@ class RocksStateStoreTest {
     @Test
     void flushThatFindsNoSpaceStallsWritesAndCompletesOnceThereIs() throws IOException {
         try (StoreDriver driver = openStore()) {
-            List<Path> links = new ArrayList<>();
-            for (int fileNumber = 1; fileNumber < 500; fileNumber++) {
-                links.add(Files.createSymbolicLink(
-                        directory.resolve("state/%06d.sst".formatted(fileNumber)), Path.of("/dev/full")));
-            }
+            List<Path> links = linkNewTablesToFullDevice();
             int rowCount = 0;
             for (; !driver.store.isCongested(); rowCount++) {
                 driver.store.put(StoreDriver.createKey(0, rowCount), new byte[100_000]);
@@ -69,6 +65,30 @@ class RocksStateStoreTest {
                 assertThat(restarted.countRows(StoreDriver.createRange(0, 0, rowCount)))
                         .isEqualTo(rowCount);
             }
+        }
+    }
+
+    @Test
+    void durablyDeletedRangeIsUnlinkedWhileFlushesFindNoSpace() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.ingestRows(0, 0, 1_000);
+            File table;
+            try (StoreSnapshot unused = driver.store.openSnapshot(StoreDriver.createRange(0, 0, 1_000))) {
+                driver.flush();
+                table = StoreDriver.listTableFiles(directory).get(0);
+                driver.deleteRange(StoreDriver.createRange(0, 0, 1_000));
+                driver.flush();
+                linkNewTablesToFullDevice();
+                // The third batch finds both memtables full, so the writer waits.
+                for (int batch = 0; batch < 3; batch++) {
+                    driver.store.put(KEY, new byte[2 << 20]);
+                    driver.store.commit();
+                }
+                driver.pollUntil(driver.store::isDiskNearlyFull);
+                assertThat(table).exists();
+            }
+
+            driver.pollUntil(() -> !table.exists());
         }
     }
 
@@ -191,6 +211,17 @@ class RocksStateStoreTest {
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(StorageException.class)
                 .hasMessageContaining("flushed between two checkpoints");
+    }
+
+    private List<Path> linkNewTablesToFullDevice() throws IOException {
+        List<Path> links = new ArrayList<>();
+        for (int fileNumber = 1; fileNumber < 200; fileNumber++) {
+            Path link = directory.resolve("state/%06d.sst".formatted(fileNumber));
+            if (!Files.exists(link)) {
+                links.add(Files.createSymbolicLink(link, Path.of("/dev/full")));
+            }
+        }
+        return links;
     }
 
     /** Uses the options of release 0.2.0, and leaves sorted runs in level 0 and in the last level. */

@@ -30,9 +30,9 @@ public final class SmallStores {
                 return freeBytes.getAsLong();
             }
 
-            /** Some tests link table files to /dev/full, which cannot be opened for direct writes. */
+            /** Some tests link table files to /dev/full, which cannot be opened for direct I/O. */
             @Override
-            public boolean supportsDirectWrites() {
+            public boolean supportsDirectIo() {
                 return false;
             }
         };

@@ -24,7 +24,7 @@ final class Probes {
         return Stream.<Enum<?>[]>of(
                         RaftProbe.values(),
                         TransferProbe.values(),
- DiskProbe.values(),
+                        DiskProbe.values(),
                         CoordinatorProbe.values(),
                         ShardProbe.values(),
                         ClientProbe.values(),
