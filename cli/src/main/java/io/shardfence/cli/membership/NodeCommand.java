@@ -1,5 +1,6 @@
 package io.shardfence.cli.membership;
 
+import io.shardfence.cli.support.Sizes;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.cli.support.ClusterCommand;
@@ -35,13 +36,16 @@ public final class NodeCommand extends CommandGroup {
         @Override
         protected int runCommand(AdminClient admin) {
             List<NodeSummary> nodes = admin.getShards().getNodesList();
-            Table table = new Table("NAME", "ROLE", "STATE", "REPLICAS");
+            Table table = new Table("NAME", "ROLE", "STATE", "REPLICAS", "ROWS", "DISK", "FULL");
             for (NodeSummary node : nodes) {
                 table.addRow(
                         node.getName(),
                         ProtoTrees.formatEnum(node.getRole()),
                         (node.getAlive() ? "up" : "down") + (node.getLeaving() ? ", leaving" : ""),
-                        node.getRole() == NodeRole.NODE_ROLE_SERVER ? node.getReplicaCount() : "-");
+                        node.getRole() == NodeRole.NODE_ROLE_SERVER ? node.getReplicaCount() : "-",
+                        node.hasDiskCapacityBytes() ? Sizes.formatBytes(node.getRowBytes()) : "-",
+                        node.hasDiskCapacityBytes() ? Sizes.formatBytes(node.getDiskCapacityBytes()) : "-",
+                        node.hasDiskUsedPercent() ? node.getDiskUsedPercent() + "%" : "-");
             }
             printResult(Map.of("nodes", nodes), table::toString);
             return ExitCodes.OK;

@@ -1,5 +1,6 @@
 package io.shardfence.cli.query;
 
+import java.util.stream.Stream;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
@@ -107,6 +108,8 @@ public final class StatusCommand extends ClusterCommand {
                 .add("Moves:    " + status.getMovesInFlight() + " in flight, " + status.getMovesCommitted()
                         + " committed, " + Sizes.formatBytes(status.getBytesMoved()) + " moved")
                 .add("Balanced: " + (status.getBalanced() ? "yes" : "no"));
+        Stream.concat(status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())
+                .forEach(work -> text.add("Pending:  " + Text.escapeUnprintable(work)));
         if (status.hasBalancerForecast()) {
             text.add("Balancer: " + JobText.describeForecast(status.getBalancerForecast())
                     + (status.hasBalancerWaitingFor() ? ", waiting for " + status.getBalancerWaitingFor() : ""));

@@ -1,5 +1,10 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.Topology;
+import java.util.IntSummaryStatistics;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
@@ -14,7 +19,7 @@ import java.util.Optional;
 
 /**
  * Chooses servers for replicas. It spreads a shard over zones first and hosts second, and then evens out the replicas
- * and preferred leaders per server. A placement is a list of node ids whose first is the preferred leader. Every
+ * per byte of disk and the preferred leaders per server. A placement is a list of node ids whose first is the preferred leader. Every
  * placement returned is counted, so successive calls build on each other.
  */
 public final class ReplicaPlacement {
@@ -25,13 +30,20 @@ public final class ReplicaPlacement {
     private final Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
     private final Int2IntLinkedOpenHashMap leaderCounts = new Int2IntLinkedOpenHashMap();
 
+    private final IntToDoubleFunction diskWeights;
+
     /** The servers that may receive replicas, with the totals that let most shards be ruled out in constant time. */
-    public record Candidates(List<Integer> servers, long zoneCount, int minReplicaCount) {}
+    public record Candidates(List<Integer> servers, long zoneCount, long hostCount, double minAddedCost) {}
 
     /** {@code nodes} must include every node that the shards' target replicas or later arguments name. */
     public ReplicaPlacement(List<NodeInfo> nodes, List<ShardInfo> shards) {
-        nodes.forEach(node -> this.nodes.put(node.getId(), node));
-        shards.forEach(shard -> countPlacement(shard.getTargetReplicasList(), 1));
+        this(Topology.newBuilder().addAllNodes(nodes).addAllShards(shards).build());
+    }
+
+    public ReplicaPlacement(Topology topology) {
+        diskWeights = Topologies.getDiskWeights(topology);
+        topology.getNodesList().forEach(node -> this.nodes.put(node.getId(), node));
+        topology.getShardsList().forEach(shard -> countPlacement(shard.getTargetReplicasList(), 1));
     }
 
     /** Places a new shard on {@code replicaCount} of the {@code candidates}. */
@@ -55,38 +67,44 @@ public final class ReplicaPlacement {
     public Candidates selectCandidates(Collection<Integer> servers) {
         return new Candidates(
                 List.copyOf(servers),
-                countZones(servers),
-                servers.stream()
-                        .mapToInt(id -> replicaCounts.get((int) id))
-                        .min()
-                        .orElse(0));
+                countDistinct(servers, NodeInfo::getZone),
+                countDistinct(servers, NodeInfo::getHost),
+                servers.stream().mapToDouble(this::getAddedCost).min().orElse(0));
     }
 
     /**
-     * Moves one replica if that spreads the shard over more zones, or evens out the replica counts without reducing its
-     * spread over zones and hosts.
+     * Moves one replica to a server that passes {@code hasRoom}, if that spreads the shard better over zones or hosts, or
+     * evens out the replicas without spreading it worse.
      */
-    public Optional<List<Integer>> rebalanceReplicas(List<Integer> replicas, Candidates candidates) {
-        boolean lacksZone = countZones(replicas) < Math.min(replicas.size(), candidates.zoneCount());
+    public Optional<List<Integer>> rebalanceReplicas(List<Integer> replicas, Candidates candidates, IntPredicate hasRoom) {
         List<Integer> busiestFirst = new ArrayList<>(replicas);
-        busiestFirst.sort(Comparator.comparingInt(node -> -replicaCounts.get((int) node)));
+        busiestFirst.sort(Comparator.comparingDouble(node -> -getRemovedCost(node)));
+        if (mayLackSpread(replicas, candidates)) {
+            for (int node : busiestFirst) {
+                Optional<List<Integer>> spread = moveReplica(replicas, node, candidates, hasRoom, 1);
+                if (spread.isPresent()) {
+                    return spread;
+                }
+            }
+        }
         for (int node : busiestFirst) {
-            int maxCount = lacksZone ? Integer.MAX_VALUE : replicaCounts.get(node) - 2;
-            if (candidates.minReplicaCount() > maxCount) {
+            double savedCost = getRemovedCost(node);
+            if (candidates.minAddedCost() >= savedCost) {
                 break;
             }
-            List<Integer> others = removeReplica(replicas, node);
-            int maxCost = getSharingCost(others, node) - (lacksZone ? SHARED_ZONE_COST / 2 : 0);
-            List<Integer> lessLoadedServers = candidates.servers().stream()
-                    .filter(server -> replicaCounts.get((int) server) <= maxCount)
-                    .toList();
-            Optional<Integer> server = chooseReplacement(replicas, node, lessLoadedServers)
-                    .filter(chosen -> getSharingCost(others, chosen) <= maxCost);
-            if (server.isPresent()) {
-                return Optional.of(substituteReplica(replicas, node, server.get()));
+            Optional<List<Integer>> evened =
+                    moveReplica(replicas, node, candidates, server -> getAddedCost(server) < savedCost && hasRoom.test(server), 0);
+            if (evened.isPresent()) {
+                return evened;
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether some candidate, however full, would spread the shard better over zones or hosts. */
+    public boolean canSpread(List<Integer> replicas, Candidates candidates) {
+        return mayLackSpread(replicas, candidates)
+                && replicas.stream().anyMatch(node -> findSuccessor(replicas, node, candidates, server -> true, 1).isPresent());
     }
 
     /** Prefers another replica as leader if that evens out the leader counts. */
@@ -101,6 +119,22 @@ public final class ReplicaPlacement {
         return Optional.of(recountReplicas(replicas, reordered));
     }
 
+    private Optional<List<Integer>> moveReplica(
+            List<Integer> replicas, int node, Candidates candidates, IntPredicate filter, int minSpreadGain) {
+        return findSuccessor(replicas, node, candidates, filter, minSpreadGain).map(server -> substituteReplica(replicas, node, server));
+    }
+
+    private Optional<Integer> findSuccessor(
+            List<Integer> replicas, int node, Candidates candidates, IntPredicate filter, int minSpreadGain) {
+        List<Integer> others = removeReplica(replicas, node);
+        int maxCost = getSharingCost(others, node) - minSpreadGain;
+        if (maxCost < 0) {
+            return Optional.empty();
+        }
+        return chooseReplacement(replicas, node, candidates.servers().stream().filter(filter::test).toList())
+                .filter(chosen -> getSharingCost(others, chosen) <= maxCost);
+    }
+
     private Optional<Integer> chooseReplacement(List<Integer> replicas, int node, Collection<Integer> candidates) {
         return chooseServer(
                 removeReplica(replicas, node),
@@ -111,7 +145,28 @@ public final class ReplicaPlacement {
         return candidates.stream()
                 .filter(server -> !replicas.contains(server))
                 .min(Comparator.<Integer>comparingInt(server -> getSharingCost(replicas, server))
-                        .thenComparingInt(id -> replicaCounts.get((int) id)));
+                        .thenComparingDouble(this::getAddedCost));
+    }
+
+    /** A server costs its replica count squared, over its disk's weight. Every move for evenness lowers the total. */
+    private double getAddedCost(int server) {
+        return (2 * replicaCounts.get(server) + 1) / diskWeights.applyAsDouble(server);
+    }
+
+    private double getRemovedCost(int server) {
+        return (2 * replicaCounts.get(server) - 1) / diskWeights.applyAsDouble(server);
+    }
+
+    private boolean mayLackSpread(List<Integer> replicas, Candidates candidates) {
+        return isUneven(replicas, NodeInfo::getZone, candidates.zoneCount())
+                || isUneven(replicas, NodeInfo::getHost, candidates.hostCount());
+    }
+
+    /** Returns whether one zone or host has at least two replicas more than another of the {@code domainCount}. */
+    private boolean isUneven(List<Integer> replicas, Function<NodeInfo, String> getDomain, long domainCount) {
+        List<String> domains = replicas.stream().map(this::getNode).map(getDomain).toList();
+        IntSummaryStatistics counts = domains.stream().distinct().mapToInt(domain -> Collections.frequency(domains, domain)).summaryStatistics();
+        return counts.getMax() - (counts.getCount() < domainCount ? 0 : counts.getMin()) >= 2;
     }
 
     private int getSharingCost(List<Integer> replicas, int server) {
@@ -125,11 +180,8 @@ public final class ReplicaPlacement {
         return cost;
     }
 
-    private long countZones(Collection<Integer> servers) {
-        return servers.stream()
-                .map(server -> getNode(server).getZone())
-                .distinct()
-                .count();
+    private long countDistinct(Collection<Integer> servers, Function<NodeInfo, String> getDomain) {
+        return servers.stream().map(this::getNode).map(getDomain).distinct().count();
     }
 
     private NodeInfo getNode(int id) {

@@ -1,5 +1,8 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.DiskSize;
+import java.util.function.IntToDoubleFunction;
+import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -54,5 +57,14 @@ public final class Topologies {
             }
         }
         return nodes.isEmpty() ? 0 : nodes.get((index + 1) % nodes.size());
+    }
+
+    /** Returns a function from a server's id to the size of its disk, relative to the mean of the recorded sizes. */
+    public static IntToDoubleFunction getDiskWeights(Topology topology) {
+        double meanBytes = topology.getDiskSizesList().stream().mapToLong(DiskSize::getByteCount).average().orElse(1);
+        Int2DoubleLinkedOpenHashMap weights = new Int2DoubleLinkedOpenHashMap();
+        weights.defaultReturnValue(1);
+        topology.getDiskSizesList().forEach(size -> weights.put(size.getNode(), (double) size.getByteCount() / meanBytes));
+        return weights;
     }
 }

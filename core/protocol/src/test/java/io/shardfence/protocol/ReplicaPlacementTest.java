@@ -30,7 +30,7 @@ class ReplicaPlacementTest {
         for (List<Integer> replicas : shards) {
             assertThat(replicas.stream().map(server -> server % zoneCount).distinct())
                     .hasSize(zoneCount);
-            assertThat(placement.rebalanceReplicas(replicas, placement.selectCandidates(servers)))
+            assertThat(placement.rebalanceReplicas(replicas, placement.selectCandidates(servers), server -> true))
                     .isEmpty();
             assertThat(placement.rebalanceLeader(replicas)).isEmpty();
         }
@@ -60,7 +60,7 @@ class ReplicaPlacementTest {
     @Test
     void rebalancingRestoresLostZone() {
         ReplicaPlacement placement = new ReplicaPlacement(createNodes(4, 3), List.of(createShard(0, 1, 3)));
-        assertThat(placement.rebalanceReplicas(List.of(0, 1, 3), placement.selectCandidates(listIds(4))))
+        assertThat(placement.rebalanceReplicas(List.of(0, 1, 3), placement.selectCandidates(listIds(4)), server -> true))
                 .contains(List.of(1, 3, 2));
     }
 

@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.DiskReport;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
@@ -287,10 +289,22 @@ public final class ServerNode implements Endpoint {
         server.copyScheduler().sendBatches();
     }
 
+    private DiskReport describeDisk() {
+        DiskUsage usage = server.store().getDiskUsage();
+        return DiskReport.newBuilder()
+                .setCapacityBytes(usage.capacityBytes())
+                .setFreeBytes(usage.freeBytes())
+                .setReserveBytes(usage.reserveBytes())
+                .setStoredBytes(usage.liveTableBytes())
+                .setRowBytes(getShardViews().stream().mapToLong(view -> view.state().getByteCount()).sum())
+                .build();
+    }
+
     private void sendHeartbeats() {
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
+                        .setDisk(describeDisk())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())
                         .addAllDamagedShards(shards.listDamagedShards())
                         .addAllLedGroups(raftHost.describeLedGroups()),

@@ -186,12 +186,21 @@ final class LivenessPhase {
     private void waitUntilIdle() {
         simulation.waitWhile(() -> {
             StatusReply status = simulation.readStatus();
-            if (status.getActiveJobsCount() == 0 && status.getMovesInFlight() == 0 && status.getBalanced()) {
+            if (status.getActiveJobsCount() == 0 && status.getMovesInFlight() == 0 && (status.getBalanced() || isBlockedByFaultyNode(status))) {
                 return Optional.empty();
             }
             cluster.getScheduler().runFor(STATUS_INTERVAL_MS);
             return Optional.of("jobs or moves have not finished: " + Timeline.formatMessage(status));
         });
+    }
+
+    /** {@link Quiescence} checks that every replica change ends which needs no faulty node. */
+    private boolean isBlockedByFaultyNode(StatusReply status) {
+        return !faultyNodes.isEmpty()
+                && status.getPendingReplicaWorkCount() > 0
+                && status.getPendingChunkWorkCount() == 0
+                && status.getUnavailableShardCount() == 0
+                && !status.hasBalancerForecast();
     }
 
     private void takeSnapshots() {

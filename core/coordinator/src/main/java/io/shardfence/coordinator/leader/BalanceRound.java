@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.state.ChunkMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  * the donor at least as heavy as the recipient, and no sequence of moves can oscillate.
  */
 final class BalanceRound {
-    private static final int TOLERANCE_PERCENT = 1;
-
     private final LeaderContext context;
     private final ShardLoads loads;
     private final ChunkPicker picker;
     private final List<Integer> shards;
+    private final Tolerance tolerance;
     private final IntPredicate canDonate;
     private final IntPredicate canReceive;
     /** Heaviest first. A load is refreshed when its entry reaches the front. */
     private @Nullable NavigableSet<Donor> donors;
 
+    private final long ordinaryChunkBytes;
     private long totalLoad;
     private int shardCount;
 
@@ -38,16 +39,21 @@ final class BalanceRound {
             ShardLoads loads,
             ChunkPicker picker,
             List<Integer> shards,
+            Tolerance tolerance,
             IntPredicate canDonate,
             IntPredicate canReceive) {
         this.context = context;
         this.loads = loads;
         this.picker = picker;
-        this.shards = shards;
+        this.tolerance = tolerance;
         this.canDonate = canDonate;
         this.canReceive = canReceive;
-        shardCount = shards.size();
-        for (int shard : shards) {
+        ordinaryChunkBytes = estimateChunkBytes(context, shards);
+        // A shard that cannot take its share must not keep the other shards above the mean.
+        long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
+        this.shards = shards.stream().filter(shard -> loads.getLoad(shard) >= meanLoad || hasRoom(shard)).toList();
+        shardCount = this.shards.size();
+        for (int shard : this.shards) {
             totalLoad += loads.getLoad(shard);
         }
     }
@@ -58,7 +64,7 @@ final class BalanceRound {
         long minLoad = getMeanLoad();
         for (int shard : shards) {
             long load = loads.getMaxLoad(shard);
-            if (load < minLoad && canReceive.test(shard)) {
+            if (load < minLoad && canReceive.test(shard) && hasRoom(shard)) {
                 lightest = shard;
                 minLoad = load;
             }
@@ -120,10 +126,31 @@ final class BalanceRound {
     private long getMaxByteCount(int donor, int recipient) {
         long donorLoad = loads.getMinLoad(donor);
         long difference = donorLoad - loads.getMaxLoad(recipient);
-        if (donorLoad <= getMeanLoad() || difference <= getMeanLoad() * TOLERANCE_PERCENT / 100) {
+        ChunkMap map = context.state().map;
+        if (donorLoad <= getMeanLoad() || difference <= tolerance.getMaxDifference(getMeanLoad(), map.getChunkCount(donor), map.getChunkCount(recipient))) {
             return -1;
         }
-        return difference / 2 - ShardLoads.CHUNK_COST_BYTES;
+        return Math.min(difference / 2 - ShardLoads.CHUNK_COST_BYTES, getRoom(recipient));
+    }
+
+    /** Returns whether the shard has room for an ordinary chunk. */
+    private boolean hasRoom(int shard) {
+        return getRoom(shard) > ordinaryChunkBytes;
+    }
+
+    private static long estimateChunkBytes(LeaderContext context, List<Integer> shards) {
+        long byteCount = 0;
+        long chunkCount = 0;
+        for (int shard : shards) {
+            byteCount += context.reports().getReport(shard).getByteCount();
+            chunkCount += context.state().map.getChunkCount(shard);
+        }
+        // Twice the mean, because a move reserves an upper bound on its chunk's size.
+        return 2 * byteCount / Math.max(1, chunkCount);
+    }
+
+    private long getRoom(int shard) {
+        return loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT);
     }
 
     private long getMeanLoad() {

@@ -29,15 +29,17 @@ final class Balancer {
     private final MoveOpener opener;
     private final ShardLoads loads;
     private final KeptCopies keptCopies;
+    private final ChunkRepair repair;
     private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
     /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
     private final Long2IntLinkedOpenHashMap lastChunkByPair = new Long2IntLinkedOpenHashMap();
 
-    Balancer(LeaderContext context, MoveOpener opener, ShardLoads loads, KeptCopies keptCopies) {
+    Balancer(LeaderContext context, MoveOpener opener, ShardLoads loads, KeptCopies keptCopies, ChunkRepair repair) {
         this.context = context;
         this.opener = opener;
         this.loads = loads;
         this.keptCopies = keptCopies;
+        this.repair = repair;
         lastChunkByPair.defaultReturnValue(-1);
     }
 
@@ -48,12 +50,16 @@ final class Balancer {
     }
 
     void openMoves(boolean fillsEverySlot) {
-        if (!context.state().canOpenMoves("") || opener.getFreeSlotCount() <= 0 || !isWindowOpen()) {
+        if (!context.state().canOpenMoves("") || opener.getFreeSlotCount() <= 0) {
             return;
         }
-        keptCopies.resumeCopies("", () -> opener.getFreeSlotCount() > 0);
+        boolean isWindowOpen = isWindowOpen();
+        keptCopies.resumeCopies("", () -> isWindowOpen && opener.getFreeSlotCount() > 0);
+        if (fillsEverySlot) {
+            repair.openMoves(isWindowOpen);
+        }
         int minFreeCount = fillsEverySlot ? 1 : Math.max(1, opener.getMaxSlotCount() / MIN_FREE_SLOT_DIVISOR);
-        if (opener.getFreeSlotCount() < minFreeCount) {
+        if (opener.getFreeSlotCount() < minFreeCount || !isWindowOpen) {
             return;
         }
         ServerTraffic queued = new ServerTraffic(context);
@@ -69,9 +75,9 @@ final class Balancer {
         }
     }
 
-    /** Returns whether a move would reduce the imbalance if no hold, window or silent shard prevented it. */
+    /** Returns whether a move would reduce the imbalance if no hold, window, growth or silent shard prevented it. */
     boolean hasUsefulMove() {
-        return createRounds(shard -> true, shard -> true).anyMatch(round -> {
+        return createRounds(0, shard -> true, shard -> true).anyMatch(round -> {
             int recipient = round.findRecipient();
             return recipient >= 0 && round.findChunk(recipient, -1, donor -> -1) >= 0;
         });
@@ -89,7 +95,7 @@ final class Balancer {
     }
 
     private void fillSlots(ServerTraffic queued, long maxQueuedLoad) {
-        createRounds(
+        createRounds(loads.getRecentGrowthBytes(),
                         shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
                         shard -> isUsable(shard) && queued.getReceivedLoad(shard) < maxQueuedLoad)
                 .forEachOrdered(round -> {
@@ -132,24 +138,24 @@ final class Balancer {
     }
 
     /** One round for the chunks that no rule governs, over all shards, and one for each rule, over its shards. */
-    private Stream<BalanceRound> createRounds(IntPredicate canDonate, IntPredicate canReceive) {
+    private Stream<BalanceRound> createRounds(long noiseBytes, IntPredicate canDonate, IntPredicate canReceive) {
+        boolean isBalancing = opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
+        Tolerance tolerance = new Tolerance(isBalancing ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
         Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
                 .filter(rule -> rule.shards().size() > 1)
-                .map(rule -> createRound(rule, rule.shards().stream(), canDonate, canReceive));
-        return Stream.concat(Stream.of(createRound(null, getAllShards(), canDonate, canReceive)), ruled);
+                .map(rule -> createRound(rule, rule.shards().stream(), tolerance, canDonate, canReceive));
+        return Stream.concat(Stream.of(createRound(null, getAllShards(), tolerance, canDonate, canReceive)), ruled);
     }
 
     private BalanceRound createRound(
             PlacementRules.@Nullable Rule rule,
-            Stream<Integer> shards,
-            IntPredicate canDonate,
+            Stream<Integer> shards, Tolerance tolerance, IntPredicate canDonate,
             IntPredicate canReceive) {
         return new BalanceRound(
                 context,
                 loads,
                 new ChunkPicker(context, opener, rule),
-                getLoadSharingShards(shards),
-                canDonate,
+                getLoadSharingShards(shards), tolerance, canDonate,
                 canReceive);
     }
 
@@ -159,13 +165,7 @@ final class Balancer {
     }
 
     private List<Integer> getLoadSharingShards(Stream<Integer> shards) {
-        return shards.filter(this::sharesLoad).toList();
-    }
-
-    /** A forming shard counts toward the mean, so that the first shards to form do not take its share. */
-    private boolean sharesLoad(int shard) {
-        ShardStatus status = context.state().membership.getStatus(shard);
-        return status == ShardStatus.SHARD_STATUS_ACTIVE || status == ShardStatus.SHARD_STATUS_FORMING;
+        return shards.filter(shard -> ShardWeights.sharesLoad(context.state().getTopology().getShards(shard))).toList();
     }
 
     private boolean isUsable(int shard) {

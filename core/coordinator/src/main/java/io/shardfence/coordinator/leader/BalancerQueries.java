@@ -12,10 +12,17 @@ record BalancerQueries(
         MoveTracker moves,
         MoveOpener opener,
         ShardLoads loads,
-        ProgressMeter meter) {
-    /** Adds the moves in flight and the forecast to {@code status}, and returns whether the balancer has a move to open. */
+        ProgressMeter meter, ChunkRepair chunkRepair, ReplicaRepair replicaRepair) {
+    /** Adds the moves in flight, the pending work and the forecast to {@code status}. Returns whether work remains to begin. */
     boolean describeBalancer(StatusReply.Builder status) {
-        status.setMovesInFlight(opener.getMovesInFlight());
+        status.setMovesInFlight(opener.getMovesInFlight())
+                .addAllPendingReplicaWork(replicaRepair.describePendingWork())
+                .addAllPendingChunkWork(chunkRepair.describePendingWork());
+        loads.updateWeights(replicaRepair.isSettled());
+        return describeMoves(status) || status.getPendingReplicaWorkCount() + status.getPendingChunkWorkCount() > 0;
+    }
+
+    private boolean describeMoves(StatusReply.Builder status) {
         List<TrackedCopy> copies = moves.getAll().stream()
                 .filter(tracked -> tracked.job == null && !tracked.copy.isCommitted())
                 .toList();
@@ -29,7 +36,7 @@ record BalancerQueries(
         if (hasUsefulMove) {
             for (Int2LongMap.Entry surplus : balancer.estimateSurplusLoads().int2LongEntrySet()) {
                 int shard = surplus.getIntKey();
-                double fraction = (double) surplus.getLongValue() / (double) loads.getLoad(shard);
+                double fraction = (double) surplus.getLongValue() / (double) Math.max(surplus.getLongValue(), loads.getOwnedLoad(shard));
                 remainingBytes += (long)
                         (fraction * (double) context.reports().getReport(shard).getByteCount());
                 remainingMoveCount += Math.round(fraction * context.state().getChunkCount(shard));
@@ -56,6 +63,7 @@ record BalancerQueries(
         if (opener.getFreeSlotCount() <= 0) {
             return Optional.of(WaitReasons.FREE_SLOT);
         }
-        return WaitReasons.explainShards(context, context.state().membership.getActiveShards());
+        return WaitReasons.explainShards(context, context.state().membership.getActiveShards())
+.or(() -> Optional.of("the shards' sizes to stop changing fast").filter(reason -> copies.isEmpty() && loads.getRecentGrowthBytes() > 0));
     }
 }

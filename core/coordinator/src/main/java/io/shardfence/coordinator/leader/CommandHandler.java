@@ -27,6 +27,7 @@ final class CommandHandler {
     private final Proposer proposer;
     private final DirectiveSender directives;
     private final MoveTracker moves;
+    private final CapacityCheck capacity;
     private final DeferredTask drainTask;
     /** Both maps hold only unanswered calls, which the router bounds. The value is whether the call is a replay. */
     private final Map<AdminCall, Boolean> drainingCalls = new LinkedHashMap<>();
@@ -37,11 +38,12 @@ final class CommandHandler {
     /** {@code sequencesByShard} holds the list that each remaining shard must acknowledge. */
     private record Cleanup(boolean replayed, Int2LongLinkedOpenHashMap sequencesByShard) {}
 
-    CommandHandler(LeaderContext context, Proposer proposer, DirectiveSender directives, MoveTracker moves) {
+    CommandHandler(LeaderContext context, Proposer proposer, DirectiveSender directives, MoveTracker moves, CapacityCheck capacity) {
         this.context = context;
         this.proposer = proposer;
         this.directives = directives;
         this.moves = moves;
+        this.capacity = capacity;
         drainTask = new DeferredTask(context.env().scheduler(), this::answerDrainedCalls);
     }
 
@@ -112,14 +114,13 @@ final class CommandHandler {
 
     private CoordinatorAction createAction(Command command) {
         CoordinatorAction action = CommandActions.createAction(command);
+        if (action.hasBeginJob()) {
+            return action.toBuilder().setCapacityRefusal(capacity.findRefusal(action.getBeginJob()).orElse("")).build();
+        }
         if (!command.hasAddShards()) {
             return action;
         }
-        List<Integer> silentServers =
-                Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER).stream()
-                        .filter(server -> !context.liveness().isAlive(server))
-                        .toList();
-        return action.toBuilder().addAllSilentServers(silentServers).build();
+        return action.toBuilder().addAllSilentServers(capacity.listUnfitFounders()).build();
     }
 
     private Blocker omitAppliedShard(Blocker blocker) {

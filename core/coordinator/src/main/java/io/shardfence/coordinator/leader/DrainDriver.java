@@ -102,7 +102,7 @@ final class DrainDriver extends JobDriver {
     /** Returns the mean load of the active shards once the drain has finished. */
     private long getTargetLoad(int drainedShard) {
         List<Integer> active = context.state().membership.getActiveShards();
-        return (loads.getLoad(drainedShard)
+        return (loads.getOwnedLoad(drainedShard)
                         + active.stream().mapToLong(loads::getLoad).sum())
                 / active.size();
     }
@@ -111,14 +111,15 @@ final class DrainDriver extends JobDriver {
     private void planRuns(int shard) {
         ChunkMap map = context.state().map;
         long targetLoad = getTargetLoad(shard);
-        long chunkLoad = loads.getLoad(shard) / map.getChunkCount(shard);
+        long chunkLoad = loads.getOwnedLoad(shard) / map.getChunkCount(shard);
         int start = findFreeChunk(shard, cursor);
         start = start >= 0 ? start : findFreeChunk(shard, 0);
         while (start >= 0 && runs.size() < MAX_RUN_COUNT) {
+            long byteCount = context.reports().getSizeBound(shard, start);
             int recipient = getAllowedRecipients(context.state(), start, shard).stream()
                     .filter(allowed ->
-                            opener.canAddCopy(allowed) && runs.stream().noneMatch(run -> run.recipient() == allowed))
-                    .min(Comparator.comparingLong(loads::getMaxLoad))
+                            canReceive(allowed, byteCount) && runs.stream().noneMatch(run -> run.recipient() == allowed))
+                    .min(Comparator.<Integer, Boolean>comparing(allowed -> !hasRoom(allowed, byteCount, DiskSpace.BALANCE_LIMIT)).thenComparingLong(loads::getMaxLoad))
                     .orElse(-1);
             long length = recipient < 0 ? 0 : (targetLoad - loads.getMaxLoad(recipient)) / chunkLoad;
             if (length <= 0 && !runs.isEmpty()) {
@@ -139,11 +140,26 @@ final class DrainDriver extends JobDriver {
         int chunk = findFreeChunk(shard, run.start());
         if (chunk >= 0
                 && chunk < run.end()
-                && opener.canAddCopy(run.recipient())
+                && canReceive(run.recipient(), context.reports().getSizeBound(shard, chunk))
                 && getAllowedRecipients(context.state(), chunk, shard).contains(run.recipient())) {
             opener.openSingleMove(chunk, run.recipient(), id);
             runs.add(new Run(run.recipient(), chunk + 1, run.end()));
         }
+    }
+
+    /** Returns whether no shard has room for an average chunk of the drained shard. */
+    boolean lacksDiskSpace(int shard) {
+        long byteCount = context.estimateByteCount(shard, 1);
+        int chunk = Math.max(0, context.state().map.findNextChunk(shard, 0));
+        return getAllowedRecipients(context.state(), chunk, shard).stream().noneMatch(recipient -> hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT));
+    }
+
+    private boolean canReceive(int recipient, long byteCount) {
+        return opener.canAddCopy(recipient) && hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT);
+    }
+
+    private boolean hasRoom(int recipient, long byteCount, double limit) {
+        return loads.getDiskSpace().getShardRoom(recipient, limit) >= byteCount;
     }
 
     private int findFreeChunk(int shard, int start) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.JobPlan;
@@ -17,7 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Describes jobs with their live progress, and estimates what a job would move. */
-record JobQueries(LeaderContext context, JobDrivers drivers) {
+record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capacity) {
     /** For one server, until the cluster has measured its own rate. */
     private static final long ASSUMED_BYTES_PER_SECOND = 50 << 20;
 
@@ -55,6 +56,9 @@ record JobQueries(LeaderContext context, JobDrivers drivers) {
         if (driver.opener.getFreeSlotCount() <= 0) {
             return Optional.of(WaitReasons.FREE_SLOT);
         }
+        if (driver instanceof DrainDriver drain && drain.lacksDiskSpace(job.getShard())) {
+            return Optional.of("disk space on the shards that could take its chunks");
+        }
         return job.isDrain()
                 ? WaitReasons.explainShards(context, context.state().membership.getActiveShards())
                 : Optional.empty();
@@ -64,6 +68,10 @@ record JobQueries(LeaderContext context, JobDrivers drivers) {
         JobPlan plan = new JobPlanner(context.state()).planJob(command);
         if (plan.refusal() != null) {
             return AdminReply.newBuilder().setError(plan.refusal());
+        }
+        Optional<String> refusal = capacity.findRefusal(command, plan);
+        if (refusal.isPresent()) {
+            return AdminReply.newBuilder().setError(Outcomes.createRejected(refusal.orElseThrow()));
         }
         PlanReply.Builder reply =
                 command.hasDrain() ? describeDrain(command.getDrain().getShard()) : describeReshard(plan);
@@ -143,10 +151,7 @@ record JobQueries(LeaderContext context, JobDrivers drivers) {
         long durationMs =
                 bytesPerSecond == 0 ? -1 : (long) Math.ceil(1000.0 * (double) byteCount / (double) bytesPerSecond);
         if (durationMs >= reply.getEstimatedDurationMs()) {
-            String rate = bytesPerSecond < (1 << 20)
-                    ? bytesPerSecond + " B/s"
-                    : String.format(Locale.ROOT, "%.1f MiB/s", (double) bytesPerSecond / (1 << 20));
-            reply.setEstimatedDurationMs(durationMs).setEstimateBasis(basis.replace("%s", rate));
+            reply.setEstimatedDurationMs(durationMs).setEstimateBasis(basis.replace("%s", CapacityCheck.formatBytes(bytesPerSecond) + "/s"));
         }
     }
 }

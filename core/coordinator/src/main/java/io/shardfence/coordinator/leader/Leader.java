@@ -24,6 +24,8 @@ public final class Leader implements StateListener {
     private final StallMonitor stalls;
     private final RollbackDetector rollbackDetector;
     private final Balancer balancer;
+    private final ShardLoads loads;
+    private final ReplicaRepair replicaRepair;
     private final MoveOpener opener;
     private final KeptCopies keptCopies;
     private final ProgressMeter balancerMeter;
@@ -43,7 +45,9 @@ public final class Leader implements StateListener {
         this.context = context;
         proposer = new Proposer(context);
         directives = new DirectiveSender(context);
-        ShardLoads loads = new ShardLoads(context);
+        loads = new ShardLoads(context);
+        replicaRepair = new ReplicaRepair(context, loads);
+        CapacityCheck capacity = new CapacityCheck(context, loads);
         opener = new MoveOpener(context, proposer, loads);
         keptCopies = new KeptCopies(context, proposer, opener);
         balancerMeter = new ProgressMeter(context);
@@ -53,12 +57,13 @@ public final class Leader implements StateListener {
         moves = new MoveTracker(context, directives, loads, cutover, jobs, balancerMeter, rateRecorder);
         stalls = new StallMonitor(context, proposer, moves, cutover);
         rollbackDetector = new RollbackDetector(context, proposer, directives);
-        balancer = new Balancer(context, opener, loads, keptCopies);
-        topologyDriver = new TopologyDriver(context, proposer);
+        ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);
+        balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);
+        topologyDriver = new TopologyDriver(context, proposer, replicaRepair);
         topologyPublisher = new TopologyPublisher(context);
-        commands = new CommandHandler(context, proposer, directives, moves);
+        commands = new CommandHandler(context, proposer, directives, moves, capacity);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
-        JobQueries jobQueries = new JobQueries(context, jobs);
+        JobQueries jobQueries = new JobQueries(context, jobs, capacity);
         health = new HealthQueries(context, prober);
         queries = new QueryHandler(
                 context,
@@ -67,7 +72,7 @@ public final class Leader implements StateListener {
                         health,
                         moves,
                         directives,
-                        new BalancerQueries(context, balancer, moves, opener, loads, balancerMeter),
+                        new BalancerQueries(context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaRepair),
                         jobQueries),
                 jobQueries);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobsAndBalancer);
@@ -79,6 +84,8 @@ public final class Leader implements StateListener {
                 .setBeginTerm(BeginTerm.newBuilder().setLeaderNode(context.env().nodeId())));
         proposer.flushActions();
         moves.inheritCopies();
+        loads.updateWeights(false);
+        loads.onTick();
         jobs.onTick();
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
         jobs.advanceJobs();
@@ -164,6 +171,9 @@ public final class Leader implements StateListener {
     }
 
     public void onTick() {
+        topologyDriver.onTick();
+        loads.updateWeights(replicaRepair.isSettled());
+        loads.onTick();
         jobs.onTick();
         stopGrace.submitDueCalls();
         if (!stopGrace.isDelaying()) {
@@ -176,7 +186,6 @@ public final class Leader implements StateListener {
         rateRecorder.onTick(opener.getFreeSlotCount() < opener.getMaxSlotCount());
         keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
-        topologyDriver.onTick();
         directives.onTick();
         proposer.flushActions();
     }

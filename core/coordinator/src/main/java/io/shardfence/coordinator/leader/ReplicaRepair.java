@@ -24,49 +24,99 @@ final class ReplicaRepair {
     /** Each new replica receives a whole shard, so this bounds the load on its server. */
     private static final int MAX_NEW_REPLICAS_PER_SERVER = 4;
 
+    /** Each change costs a scan of the servers, and a stop must not wait for many of those. */
+    private static final int MAX_CHANGES_PER_PLAN = 64;
+
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
 
-    private final LeaderContext context;
-    private @Nullable Inputs lastInputs;
+    /** Room on the disks is no part of the inputs, so a plan that lacked it is made again after this time. */
+    private static final long BLOCKED_PLAN_LIFETIME_MS = 2_000;
 
-    /** Everything that a plan depends on. Planning costs shards times servers, so it runs only when these change. */
+    private static final int MAX_DESCRIPTION_COUNT = 10;
+
+    private final LeaderContext context;
+    private final ShardLoads loads;
+    private @Nullable Plan plan;
+
+    /** What a plan depends on. Planning costs shards times servers, so it runs only when these change. */
     private record Inputs(
             long topologyVersion, Set<Integer> liveServers, Set<Integer> lostServers, List<Integer> ledShards) {}
 
-    ReplicaRepair(LeaderContext context) {
+    private record Plan(Inputs inputs, List<ShardInfo> changes, boolean replacesLost, List<String> blockers, long expiryMs) {}
+
+    ReplicaRepair(LeaderContext context, ShardLoads loads) {
         this.context = context;
+        this.loads = loads;
     }
 
     /** Returns the shards whose placement should change now. */
     List<ShardInfo> planChanges() {
-        Topology topology = context.state().getTopology();
-        Inputs inputs = collectInputs(topology);
-        if (inputs.equals(lastInputs)) {
-            return List.of();
-        }
-        lastInputs = inputs;
-        ReplicaPlacement placement = new ReplicaPlacement(topology.getNodesList(), topology.getShardsList());
-        List<ShardInfo> shards =
-                inputs.ledShards().stream().map(topology::getShards).toList();
-        List<ShardInfo> changes = planEach(shards, shard -> replaceLostReplica(placement, shard, inputs));
-        if (!changes.isEmpty()) {
+        Plan current = getPlan();
+        if (current.replacesLost()) {
             context.hitProbe(CoordinatorProbe.REPLICA_REPLACED);
             LOG.info(
                     "rebuilding replicas of {} shards: term={} lost_nodes={}",
-                    changes.size(),
+                    current.changes().size(),
                     context.term(),
-                    inputs.lostServers());
-            return changes;
+                    current.inputs().lostServers());
         }
+        return current.changes();
+    }
+
+    /** Returns whether the latest plan is of the present topology, and no replica moves or is about to. */
+    boolean isSettled() {
+        return plan != null
+                && plan.inputs().topologyVersion() == context.state().getTopology().getVersion()
+                && plan.changes().isEmpty()
+                && countChangingShards() == 0;
+    }
+
+    List<String> describePendingWork() {
+        Plan current = getPlan();
+        List<String> work = new ArrayList<>();
+        long shardCount = countChangingShards() + current.changes().stream()
+                .filter(shard -> !Topologies.isChangingReplicas(context.state().getTopology().getShards(shard.getId())))
+                .count();
+        if (shardCount > 0) {
+            work.add(shardCount + (shardCount == 1 ? " shard is moving" : " shards are moving") + " a replica or a leader");
+        }
+        if (!DiskSizes.planUpdate(context).isEmpty()) {
+            work.add("the sizes of the disks have changed");
+        }
+        current.blockers().stream().limit(MAX_DESCRIPTION_COUNT).forEach(work::add);
+        return work;
+    }
+
+    private long countChangingShards() {
+        return context.state().getTopology().getShardsList().stream().filter(Topologies::isChangingReplicas).count();
+    }
+
+    private Plan getPlan() {
+        Inputs inputs = collectInputs(context.state().getTopology());
+        if (plan == null || !inputs.equals(plan.inputs()) || context.getNowMs() >= plan.expiryMs()) {
+            plan = createPlan(inputs);
+        }
+        return plan;
+    }
+
+    private Plan createPlan(Inputs inputs) {
+        Topology topology = context.state().getTopology();
+        ReplicaPlanner planner = new ReplicaPlanner(context, topology, loads.createDiskSpace(), inputs.liveServers());
+        List<ShardInfo> shards = inputs.ledShards().stream().map(topology::getShards).toList();
+        List<ShardInfo> changes = planEach(shards, shard -> planner.replaceLostReplica(shard, inputs.lostServers()));
+        boolean replacesLost = !changes.isEmpty();
         List<ShardInfo> healthy = shards.stream()
                 .filter(shard -> !Topologies.isChangingReplicas(shard)
                         && inputs.liveServers().containsAll(shard.getReplicasList()))
                 .toList();
-        ReplicaPlacement.Candidates candidates = placement.selectCandidates(inputs.liveServers());
-        changes = planEach(healthy, shard -> placement.rebalanceReplicas(shard.getTargetReplicasList(), candidates));
-        return changes.isEmpty()
-                ? planEach(healthy, shard -> placement.rebalanceLeader(shard.getTargetReplicasList()))
-                : changes;
+        if (changes.isEmpty()) {
+            changes = planEach(healthy, planner::rebalanceReplicas);
+        }
+        if (changes.isEmpty()) {
+            changes = planEach(healthy, planner::rebalanceLeader);
+        }
+        long expiryMs = planner.hasLackedRoom() ? context.getNowMs() + BLOCKED_PLAN_LIFETIME_MS : Long.MAX_VALUE;
+        return new Plan(inputs, changes, replacesLost, planner.getBlockers(), expiryMs);
     }
 
     private Inputs collectInputs(Topology topology) {
@@ -92,15 +142,6 @@ final class ReplicaRepair {
         return new Inputs(topology.getVersion(), liveServers, lostServers, ledShards);
     }
 
-    private static Optional<List<Integer>> replaceLostReplica(
-            ReplicaPlacement placement, ShardInfo shard, Inputs inputs) {
-        List<Integer> replicas = shard.getTargetReplicasList();
-        return replicas.stream()
-                .filter(inputs.lostServers()::contains)
-                .findFirst()
-                .flatMap(lost -> placement.replaceReplica(replicas, lost, inputs.liveServers()));
-    }
-
     /** Leaves out the changes that would give a server too many new replicas at once. A later plan makes them. */
     private List<ShardInfo> planEach(List<ShardInfo> shards, Function<ShardInfo, Optional<List<Integer>>> planner) {
         Int2IntLinkedOpenHashMap newReplicaCounts = new Int2IntLinkedOpenHashMap();
@@ -109,8 +150,14 @@ final class ReplicaRepair {
                         && context.reports().getLeaderNode(shard.getId()) != 0)
                 .forEach(shard -> newReplicaCounts.addTo(shard.getReplicas(shard.getReplicasCount() - 1), 1));
         List<ShardInfo> changes = new ArrayList<>();
+        int plannedCount = 0;
         for (ShardInfo shard : shards) {
-            planner.apply(shard).ifPresent(targets -> {
+            if (plannedCount == MAX_CHANGES_PER_PLAN) {
+                break;
+            }
+            Optional<List<Integer>> planned = planner.apply(shard);
+            plannedCount += planned.isPresent() ? 1 : 0;
+            planned.ifPresent(targets -> {
                 List<Integer> added = targets.stream()
                         .filter(node -> !shard.getReplicasList().contains(node))
                         .toList();

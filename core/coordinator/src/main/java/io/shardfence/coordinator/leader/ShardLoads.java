@@ -1,12 +1,16 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.ShardInfo;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.OpenMove;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Each shard's load: its bytes plus a fixed cost per chunk. A copy in flight may or may not commit, so the load is an
+ * Each shard's load: its bytes plus a fixed cost per chunk, less the bytes by which its share exceeds the mean. A copy in flight may or may not commit, so the load is an
  * interval. A move that reduces the imbalance between a donor's minimum and a recipient's maximum does so in any case.
  */
 final class ShardLoads {
@@ -15,7 +19,15 @@ final class ShardLoads {
     private final LeaderContext context;
     private final List<Projection> projections = new ArrayList<>();
 
+    private final GrowthMonitor growth;
+    private double[] weights = {};
+    private long weightsVersion = -1;
+    private long meanBytes;
+    private @Nullable DiskSpace diskSpace;
+
     private static final class Projection {
+        long incomingBytes;
+        long outgoingBytes;
         long outgoingLoad;
         long incomingLoad;
         int singleMoveCount;
@@ -25,9 +37,57 @@ final class ShardLoads {
 
     ShardLoads(LeaderContext context) {
         this.context = context;
+        growth = new GrowthMonitor(context);
+    }
+
+    /** While replicas move, the weights stay as they are, because those of a passing placement would move chunks twice. */
+    void updateWeights(boolean areReplicasSettled) {
+        Topology topology = context.state().getTopology();
+        if (weightsVersion < 0 || (areReplicasSettled && weightsVersion != topology.getVersion())) {
+            weights = ShardWeights.computeWeights(topology);
+            weightsVersion = topology.getVersion();
+        }
+    }
+
+    void onTick() {
+        long totalBytes = 0;
+        int sharingCount = 0;
+        for (ShardInfo shard : context.state().getTopology().getShardsList()) {
+            totalBytes += context.reports().getReport(shard.getId()).getByteCount();
+            sharingCount += ShardWeights.sharesLoad(shard) ? 1 : 0;
+        }
+        meanBytes = totalBytes / Math.max(1, sharingCount);
+        growth.onTick();
+        diskSpace = null;
+    }
+
+    long getRecentGrowthBytes() {
+        return growth.getRecentGrowthBytes();
+    }
+
+    /** Returns the disks as of this tick, with the moves proposed since. */
+    DiskSpace getDiskSpace() {
+        if (diskSpace == null) {
+            diskSpace = createDiskSpace();
+        }
+        return diskSpace;
+    }
+
+    /** Returns a separate instance, on which a plan may reserve space. */
+    DiskSpace createDiskSpace() {
+        return new DiskSpace(context, shard -> getProjection(shard).incomingBytes);
+    }
+
+    /** Returns the bytes that moves and copies, other than those of reshards, take from the shard. */
+    long getOutgoingBytes(int shard) {
+        return getProjection(shard).outgoingBytes;
     }
 
     long getLoad(int shard) {
+        return getOwnedLoad(shard) - (shard < weights.length ? (long) ((weights[shard] - 1) * (double) meanBytes) : 0);
+    }
+
+    long getOwnedLoad(int shard) {
         return context.reports().getReport(shard).getByteCount()
                 + CHUNK_COST_BYTES * context.state().map.getChunkCount(shard);
     }
@@ -57,12 +117,22 @@ final class ShardLoads {
     /** Adds a copy to the projection if {@code sign} is 1, and removes it if {@code sign} is -1. */
     void projectCopy(TrackedCopy tracked, int sign) {
         Copy copy = tracked.copy;
+        projectBytes(copy.getDonor(), copy.getRecipient(), sign * tracked.totalByteCount, copy.isReshard());
         long load = tracked.totalByteCount + CHUNK_COST_BYTES * copy.getChunkCount();
         projectLoad(copy.getDonor(), copy.getRecipient(), sign * load, copy.isReshard() ? 0 : sign);
     }
 
     void projectProposal(OpenMove open, int sign) {
+        projectBytes(open.getDonor(), open.getRecipient(), sign * open.getByteCount(), false);
+        if (sign > 0 && diskSpace != null) {
+            diskSpace.reserveOnShard(open.getRecipient(), open.getByteCount());
+        }
         projectLoad(open.getDonor(), open.getRecipient(), sign * (open.getByteCount() + CHUNK_COST_BYTES), sign);
+    }
+
+    private void projectBytes(int donor, int recipient, long byteCount, boolean isReshard) {
+        getProjection(donor).outgoingBytes += isReshard ? 0 : byteCount;
+        getProjection(recipient).incomingBytes += byteCount;
     }
 
     private void projectLoad(int donor, int recipient, long load, int moveCount) {

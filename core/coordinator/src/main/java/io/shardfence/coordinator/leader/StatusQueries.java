@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
@@ -54,8 +55,8 @@ record StatusQueries(
                 .filter(group -> !group.isAvailable() || group.hasUnusableMember())
                 .toList();
         StatusReply.Builder status = StatusReply.newBuilder();
-        boolean hasUsefulMove = balancerQueries.describeBalancer(status);
-        boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasUsefulMove;
+        boolean hasPendingWork = balancerQueries.describeBalancer(status);
+        boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
         boolean balanced = isSettled
                 && unavailableCount == 0
                 && state.jobs.getActive().isEmpty()
@@ -113,8 +114,19 @@ record StatusQueries(
                     .setAlive(context.liveness().isReachable(node.getId()))
                     .setLeaving(node.getLeaving())
                     .setReplicaCount(replicaCounts.get(node.getId())));
+            describeDisk(reply.getNodesBuilder(reply.getNodesCount() - 1), node.getId());
         }
         return reply.build();
+    }
+
+    private void describeDisk(NodeSummary.Builder summary, int node) {
+        DiskReport disk = context.liveness().getRecentHeartbeat(node).getDisk();
+        if (disk.getCapacityBytes() > 0) {
+            summary.setRowBytes(disk.getRowBytes())
+                    .setDiskCapacityBytes(disk.getCapacityBytes())
+                    .setDiskFreeBytes(disk.getFreeBytes())
+                    .setDiskUsedPercent((int) Math.round(100 * DiskSpace.getFullness(disk)));
+        }
     }
 
     /** Lists the moves that are open now and still open when their step runs. */

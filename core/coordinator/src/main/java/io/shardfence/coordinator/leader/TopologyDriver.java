@@ -22,10 +22,10 @@ final class TopologyDriver {
     private long nextRunMs = Long.MIN_VALUE;
     private boolean proposed;
 
-    TopologyDriver(LeaderContext context, Proposer proposer) {
+    TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair) {
         this.context = context;
         this.proposer = proposer;
-        repair = new ReplicaRepair(context);
+        this.repair = repair;
     }
 
     void onTick() {
@@ -42,13 +42,18 @@ final class TopologyDriver {
         topology.getNodesList().stream()
                 .filter(node -> hasLeft(topology, node))
                 .forEach(node -> update.addRemovedNodes(node.getId()));
-        if (update.getShardsCount() + update.getRemovedNodesCount() == 0) {
+        update.addAllDiskSizes(DiskSizes.planUpdate(context));
+        if (isEmpty(update)) {
             update.addAllShards(repair.planChanges());
         }
-        if (update.getShardsCount() + update.getRemovedNodesCount() > 0) {
+        if (!isEmpty(update)) {
             proposed = true;
             proposer.submitAction(CoordinatorAction.newBuilder().setUpdateTopology(update), result -> proposed = false);
         }
+    }
+
+    private static boolean isEmpty(UpdateTopology.Builder update) {
+        return update.getShardsCount() + update.getRemovedNodesCount() + update.getDiskSizesCount() == 0;
     }
 
     private Optional<ShardInfo> completeChange(ShardInfo shard) {

@@ -120,8 +120,8 @@ public final class CommandActions {
             return new ActionResult(false, replayCommand(command, earlier));
         }
         Outcome outcome = action.getInvalidIsFinal()
-                ? runUnlessInvalid(command)
-                : runCommand(command, action.getSilentServersList());
+                ? runUnlessInvalid(command, action)
+                : runCommand(command, action);
         if (outcome != null && !isDefinite(outcome)) {
             return new ActionResult(false, createUnrecordedReply(command, outcome));
         }
@@ -163,7 +163,7 @@ public final class CommandActions {
      * An invalid command leaves its id free. But a delayed attempt of the same call must not take effect once the state
      * has made it valid, such as after the addition of the shard that it names.
      */
-    private @Nullable Outcome runUnlessInvalid(Command command) {
+    private @Nullable Outcome runUnlessInvalid(Command command, CoordinatorAction action) {
         byte[] key = StoreKeys.INVALID_INVOCATION.createKey(command.getInvocation() + ":" + command.getId());
         byte[] stored = context.store.get(key);
         if (stored != null) {
@@ -172,7 +172,7 @@ public final class CommandActions {
                 return refused.getOutcome();
             }
         }
-        Outcome outcome = runCommand(command, List.of());
+        Outcome outcome = runCommand(command, action);
         if (outcome != null && outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID) {
             context.store.put(
                     key,
@@ -186,21 +186,21 @@ public final class CommandActions {
     }
 
     /** Returns the outcome, or null if the command now drains. */
-    private @Nullable Outcome runCommand(Command command, List<Integer> silentServers) {
+    private @Nullable Outcome runCommand(Command command, CoordinatorAction action) {
         if (state.isRolledBack() && !KINDS_AFTER_ROLLBACK.contains(command.getKindCase())) {
             return Outcomes.createRejected(ClusterState.ROLLBACK_REASON);
         }
         return switch (command.getKindCase()) {
             case STOP -> state.holds.stop(command);
             case START -> state.holds.start(command);
-            case RESHARD, DRAIN -> state.jobActions.beginJob(command);
+            case RESHARD, DRAIN -> state.jobActions.beginJob(command, action.getCapacityRefusal());
             case ABORT -> state.jobActions.abort(command);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
             case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings(), command.getKeepWindows());
             case REMOVE_RULE ->
                 state.placementRules.removeRule(command.getRemoveRule().getRule());
             case CHANGE_NODE -> state.membership.changeNode(command.getChangeNode());
-            case ADD_SHARDS -> state.membership.addShards(command.getAddShards().getCount(), silentServers);
+            case ADD_SHARDS -> state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
             case BEGIN_RESTORE -> state.restores.beginRestore(command);
             case FINISH_RESTORE ->
                 state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);

@@ -29,6 +29,7 @@ public final class CopyTable {
     private final Map<String, Set<Copy>> copiesByJob = new LinkedHashMap<>();
     private final Map<String, Integer> slotCountsByJob = new LinkedHashMap<>();
     private int slotCount;
+    private int balancerCopyCount;
     private long lastCopyId;
 
     CopyTable(StateContext context, CoordinatorCheckpoint checkpoint) {
@@ -48,6 +49,10 @@ public final class CopyTable {
 
     public Collection<Copy> getJobCopies(String job) {
         return Collections.unmodifiableCollection(copiesByJob.getOrDefault(job, Collections.emptySet()));
+    }
+
+    public boolean hasBalancerCopy() {
+        return balancerCopyCount > 0;
     }
 
     /** Returns the kept copies, oldest first. */
@@ -118,6 +123,7 @@ public final class CopyTable {
 
     void add(Copy copy) {
         copies.put(copy.getId(), copy);
+        balancerCopyCount += copy.getJob().isEmpty() ? 1 : 0;
         if (!copy.isReshard()) {
             singleChunks.add(copy.getStartChunk());
         }
@@ -140,6 +146,7 @@ public final class CopyTable {
     void remove(Copy copy) {
         unindexMove(copy);
         copies.remove(copy.getId());
+        balancerCopyCount -= copy.getJob().isEmpty() ? 1 : 0;
         if (!copy.isReshard()) {
             singleChunks.remove(copy.getStartChunk());
         }

@@ -37,7 +37,7 @@ final class JobActions {
         this.context = context;
     }
 
-    Outcome beginJob(Command command) {
+    Outcome beginJob(Command command, String capacityRefusal) {
         JobPlan plan = new JobPlanner(state).planJob(command);
         // An invalid command is not recorded, so its retry must be invalid again, also after an abort has barred its
         // id.
@@ -48,6 +48,9 @@ final class JobActions {
         }
         if (plan.refusal() != null) {
             return plan.refusal();
+        }
+        if (!capacityRefusal.isEmpty()) {
+            return Outcomes.createRejected(capacityRefusal);
         }
         Job.Builder job = Job.newBuilder()
                 .setId(command.getId())

@@ -91,6 +91,9 @@ public final class Membership {
         topology.getNodesList().stream()
                 .filter(node -> !update.getRemovedNodesList().contains(node.getId()))
                 .forEach(next::addNodes);
+        if (update.getDiskSizesCount() > 0) {
+            next.clearDiskSizes().addAllDiskSizes(update.getDiskSizesList());
+        }
         for (ShardInfo shard : update.getShardsList()) {
             if (!shard.getTargetReplicasList()
                     .containsAll(topology.getShards(shard.getId()).getTargetReplicasList())) {
@@ -108,7 +111,7 @@ public final class Membership {
             return Outcomes.createRejected("the cluster would have " + (firstShard + count)
                     + " shards, and the limit is " + Limits.MAX_SHARD_COUNT);
         }
-        ReplicaPlacement placement = new ReplicaPlacement(topology.getNodesList(), topology.getShardsList());
+        ReplicaPlacement placement = new ReplicaPlacement(topology);
         List<Integer> servers = new ArrayList<>(getMembers(topology, NodeRole.NODE_ROLE_SERVER));
         servers.removeAll(silentServers);
         int replicaCount = getReplicaCount();
@@ -146,7 +149,7 @@ public final class Membership {
         return outcome.build();
     }
 
-    private int getReplicaCount() {
+    public int getReplicaCount() {
         return topology.getShardsList().stream()
                 .mapToInt(ShardInfo::getTargetReplicasCount)
                 .max()

@@ -1,0 +1,91 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.coordinator.state.JobPlan;
+import io.shardfence.coordinator.state.JobPlanner;
+import io.shardfence.protocol.wire.Command;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
+record CapacityCheck(LeaderContext context, ShardLoads loads) {
+    Optional<String> findRefusal(Command command) {
+        return context.state().commands.isRecorded(command)
+                ? Optional.empty()
+                : findRefusal(command, new JobPlanner(context.state()).planJob(command));
+    }
+
+    Optional<String> findRefusal(Command command, JobPlan plan) {
+        if (plan.refusal() != null) {
+            return Optional.empty();
+        }
+        return command.hasDrain() ? checkDrain(command.getDrain().getShard()) : checkReshard(plan);
+    }
+
+    /** Returns the silent servers, and those without room if a new shard can do without them. */
+    List<Integer> listUnfitFounders() {
+        List<Integer> servers = Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER);
+        List<Integer> unfit = servers.stream()
+                .filter(server -> !context.liveness().isAlive(server) || loads.getDiskSpace().getServerRoom(server, DiskSpace.BALANCE_LIMIT) == 0)
+                .toList();
+        return servers.size() - unfit.size() >= context.state().membership.getReplicaCount()
+                ? unfit
+                : servers.stream().filter(server -> !context.liveness().isAlive(server)).toList();
+    }
+
+    static String formatBytes(long byteCount) {
+        return byteCount < (1 << 20) ? byteCount + " B" : String.format(Locale.ROOT, "%.1f MiB", (double) byteCount / (1 << 20));
+    }
+
+    /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
+    private Optional<String> checkReshard(JobPlan plan) {
+        Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
+        for (JobPlan.Transfer transfer : plan.transfers()) {
+            long byteCount = context.estimateByteCount(transfer.donor(), transfer.getChunkCount());
+            getReplicas(transfer.recipient()).forEach(server -> bytesByServer.addTo(server, byteCount));
+        }
+        DiskSpace space = loads.createDiskSpace();
+        for (Int2LongMap.Entry needed : bytesByServer.int2LongEntrySet()) {
+            long roomBytes = space.getServerRoom(needed.getIntKey(), DiskSpace.HARD_LIMIT);
+            if (needed.getLongValue() > roomBytes) {
+                return Optional.of("the job does not fit: server " + context.liveness().getNodeName(needed.getIntKey())
+                        + " would receive about " + formatBytes(needed.getLongValue()) + " before any donor deletes a row, and has room for "
+                        + formatBytes(roomBytes));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
+    private Optional<String> checkDrain(int shard) {
+        DiskSpace space = loads.createDiskSpace();
+        long totalBytes = context.reports().getReport(shard).getByteCount();
+        long remainingBytes = totalBytes;
+        for (int recipient : context.state().membership.getActiveShards()) {
+            if (recipient == shard || space.getShardRoom(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
+                continue;
+            }
+            long byteCount = remainingBytes;
+            List<Integer> gainingServers = getReplicas(recipient).stream().filter(server -> !getReplicas(shard).contains(server)).toList();
+            for (int server : gainingServers) {
+                byteCount = Math.min(byteCount, space.getServerRoom(server, DiskSpace.HARD_LIMIT));
+            }
+            for (int server : gainingServers) {
+                space.reserveOnServer(server, byteCount);
+            }
+            remainingBytes -= byteCount;
+        }
+        return remainingBytes == 0
+                ? Optional.empty()
+                : Optional.of("the job does not fit: shard " + shard + " has about " + formatBytes(totalBytes)
+                        + ", and the other shards' servers have room for " + formatBytes(totalBytes - remainingBytes));
+    }
+
+    private List<Integer> getReplicas(int shard) {
+        return context.state().getTopology().getShards(shard).getReplicasList();
+    }
+}

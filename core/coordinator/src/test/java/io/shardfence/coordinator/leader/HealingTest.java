@@ -1,0 +1,90 @@
+package io.shardfence.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.Commands;
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.Settings;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HealingTest {
+    @Test
+    void replicasSpreadOverHostsAgainAfterAHostReturns() {
+        ClusterSpec.Builder spec = Specs.createSpec(6, IntStream.range(0, 12).map(shard -> 1).toArray());
+        spec.getTopologyBuilder().getNodesBuilderList().forEach(node -> node.setHost("host-" + node.getId() % 3).setZone(""));
+        CoordinatorCluster cluster = new CoordinatorCluster(spec);
+        cluster.runSuccessfully(Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(1_000)));
+        cluster.shards.deadServers.addAll(List.of(6, 9));
+        cluster.waitUntil(() -> countHosts(cluster).allMatch(count -> count == 2));
+
+        cluster.shards.deadServers.clear();
+        cluster.scheduler.runFor(600);
+        cluster.waitUntilBalanced();
+
+        assertThat(countHosts(cluster)).containsOnly(3L);
+    }
+
+    @Test
+    void clusterIsNotBalancedWhileReplicasMove() {
+        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(4, 1, 1, 1, 1));
+        cluster.waitUntilBalanced();
+        cluster.shards.maxConvergedVersion = cluster.getView().getTopology().getVersion();
+
+        cluster.runSuccessfully(Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
+
+        assertThat(cluster.getStatus().getBalanced()).isFalse();
+        cluster.scheduler.runFor(2_000);
+        assertThat(cluster.getStatus().getPendingReplicaWorkList()).containsExactly("3 shards are moving a replica or a leader");
+    }
+
+    @Test
+    void chunksReturnToTheirRuleAfterAnAbortedDrain() {
+        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(3, 20, 20, 20, 20).setMaxConcurrentMoves(1));
+        cluster.runSuccessfully(Commands.createReshard("pin", "0%..50%", 0));
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        cluster.runSuccessfully(Commands.createDrain("drain", 0));
+        cluster.waitUntil(() -> cluster.getView().getChunkCount(0) <= 20);
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        cluster.runSuccessfully(Commands.createAbort("abort", "drain"));
+        assertThat(cluster.getStatus().getPendingChunkWorkList()).singleElement().asString().startsWith("rule pin has chunks on shard");
+
+        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.waitUntilBalanced();
+
+        assertThat(IntStream.range(0, 40).map(cluster.getView()::getOwner)).containsOnly(0);
+    }
+
+    /** Each shard's report is up to a second old, and each chunk's size is an estimate with an error of 6%. */
+    @Test
+    void importOfEvenlyHashedKeysMovesNothing() {
+        CoordinatorCluster cluster = new CoordinatorCluster(IntStream.range(0, 9).map(shard -> 128).toArray());
+        cluster.releaseInitialHold();
+        Random random = new Random(1);
+        double[] errors = IntStream.range(0, 9 * 128).mapToDouble(chunk -> 1 + 0.06 * random.nextGaussian()).toArray();
+
+        for (int step = 1; step <= 309; step++) {
+            long chunkBytes = 20_000L * Math.min(step, 300);
+            int firstChunk = 128 * (step % 9);
+            IntStream.range(firstChunk, firstChunk + 128).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, (long) (errors[chunk] * (double) chunkBytes)));
+            cluster.scheduler.runFor(100);
+        }
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getView().getMovesCommitted()).isZero();
+        assertThat(cluster.getStatus().getBalanced()).isTrue();
+    }
+
+    /** Node n is on host n % 3. */
+    private static LongStream countHosts(CoordinatorCluster cluster) {
+        return cluster.getView().getTopology().getShardsList().stream()
+                .mapToLong(shard -> shard.getReplicasList().stream().map(node -> node % 3).distinct().count());
+    }
+}
