@@ -33,6 +33,7 @@ final class Subcommands {
         CLASS_NAMES.put("health", "io.shardfence.cli.query.HealthCommand");
         CLASS_NAMES.put("jobs", "io.shardfence.cli.job.JobsCommand");
         CLASS_NAMES.put("moves", "io.shardfence.cli.query.MovesCommand");
+        CLASS_NAMES.put("chunks", "io.shardfence.cli.query.ChunksCommand");
         CLASS_NAMES.put("history", "io.shardfence.cli.query.HistoryCommand");
         CLASS_NAMES.put("outcome", "io.shardfence.cli.query.OutcomeCommand");
         CLASS_NAMES.put("audit", "io.shardfence.cli.query.AuditCommand");

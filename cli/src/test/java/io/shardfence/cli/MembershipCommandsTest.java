@@ -34,8 +34,8 @@ class MembershipCommandsTest {
 
         cluster.runJson(0, "node", "add", "coordinator-4", "--role", "coordinator");
         cluster.getLocalCluster().startNode("coordinator-4");
-        cluster.runJson(0, "node", "remove", "coordinator-1");
-        waitUntilRemoved("coordinator-1");
+        cluster.runJson(0, "node", "remove", "coordinator-1", "--wait");
+        assertThat(listNodes()).doesNotContain("coordinator-1");
 
         assertThat(retry.get("replayed").asBoolean()).isTrue();
         assertThat(cluster.getLocalCluster().getClusterFile().nodes())
@@ -45,6 +45,17 @@ class MembershipCommandsTest {
                 .doesNotContain("server-1");
         assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).containsExactly("coordinator-1");
         cluster.runJson(0, "stop", "--wait-cleanup");
+    }
+
+    @Test
+    void dryRunShowsTheReplicasThatWouldMoveAndChangesNothing() {
+        List<String> nodes = listNodes();
+
+        String plan = cluster.runCli("node", "replace", "server-1", "server-new", "--dry-run").expectExitCode(0).out();
+
+        assertThat(plan).containsPattern("server-1 +[1-9]\\d* +0 ").containsPattern("server-new +0 +[1-9]");
+        assertThat(listNodes()).isEqualTo(nodes);
+        cluster.runCli("node", "remove", "server-1", "--dry-run").expectExitCode(3);
     }
 
     @Test

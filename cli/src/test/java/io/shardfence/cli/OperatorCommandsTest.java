@@ -124,6 +124,18 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void reshardBeginsWithItsRate() {
+        CLUSTER.runJson(0, "stop", "--hold", "rate");
+        CLUSTER.runJson(0, "reshard", "--range", "0%..100%", "--to", "1", "--rate", "3MiB/s", "--id", "limited");
+        JsonNode job = CLUSTER.runJson(0, "jobs", "limited");
+        CLUSTER.runJson(0, "abort", "limited");
+        CLUSTER.runJson(0, "start", "--hold", "rate");
+
+        assertThat(job.get("bytes_per_second").asLong()).isEqualTo(3 << 20);
+        assertThat(job.at("/forecast/bytes_remaining").isNumber()).isTrue();
+    }
+
+    @Test
     void addedShardCanBeDrained() {
         String shard =
                 CLUSTER.runJson(0, "shard", "add").at("/outcome/shards/0").asText();

@@ -34,17 +34,17 @@ abstract class ChangeNodeCommand extends ChangeCommand {
             // Refuses an entry that the file could not hold, such as a port clash, before anything is recorded.
             ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(file, removedNames), added, "");
         }
-        Command.Builder command = Command.newBuilder();
-        command.getChangeNodeBuilder().setRemove(removedName);
-        if (added != null) {
-            command.getChangeNodeBuilder()
-                    .setNode(added.toNodeInfo().toBuilder().clearId());
-        }
+        Command.Builder command = Command.newBuilder().setChangeNode(createChange(added, removedName));
         CommandReply reply = submitCommand(admin, "node", command);
         if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
             updateClusterFile(reply, added, removedName, removedNames);
         }
         return reportReply(reply, () -> describeChange(added, removedName));
+    }
+
+    static io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
+        var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName);
+        return (added == null ? change : change.setNode(added.toNodeInfo().toBuilder().clearId())).build();
     }
 
     /** Returns the nodes that the file marks as leaving and that the coordinator no longer lists. */

@@ -75,7 +75,7 @@ public final class NodeCommand extends CommandGroup {
     }
 
     @Command(name = "replace", description = "Move a node's replicas to a new node, and remove it. It may be dead.")
-    static final class ReplaceNode extends ChangeNodeCommand {
+    static final class ReplaceNode extends RemovingNodeCommand {
         @Parameters(index = "0", paramLabel = "OLD", description = "The node that leaves.")
         private String oldName;
 
@@ -87,7 +87,7 @@ public final class NodeCommand extends CommandGroup {
 
         @Override
         protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-            return changeMembership(admin, requireName(oldName));
+            return removeNode(admin, oldName);
         }
 
         @Override
@@ -100,13 +100,13 @@ public final class NodeCommand extends CommandGroup {
     }
 
     @Command(name = "remove", description = "Move a node's replicas to the other nodes, and remove it.")
-    static final class RemoveNode extends ChangeNodeCommand {
+    static final class RemoveNode extends RemovingNodeCommand {
         @Parameters(paramLabel = "NAME", description = "The node that leaves.")
         private String name;
 
         @Override
         protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-            return changeMembership(admin, requireName(name));
+            return removeNode(admin, name);
         }
 
         @Override
@@ -114,12 +114,5 @@ public final class NodeCommand extends CommandGroup {
         NodeEntry createAddedNode(ClusterFile file) {
             return null;
         }
-    }
-
-    private static String requireName(String name) {
-        if (name.isEmpty()) {
-            throw new IllegalArgumentException("the name of the node that leaves must not be empty");
-        }
-        return name;
     }
 }

@@ -1,5 +1,9 @@
 package io.shardfence.api.admin;
 
+import io.shardfence.protocol.wire.NodePlanReply;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.TopChunksReply;
+import io.shardfence.protocol.wire.TopChunksQuery;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -229,6 +233,16 @@ public final class AdminClient implements AutoCloseable {
     /** Returns what a reshard or drain would move, without beginning it. */
     public PlanReply getPlan(Command job) {
         return runQuery(AdminRequest.newBuilder().setPlan(job)).getPlan();
+    }
+
+    /** Returns the replicas that a change of nodes would move, without making it. */
+    public NodePlanReply getNodePlan(ChangeNodeCommand change) {
+        return runQuery(AdminRequest.newBuilder().setNodePlan(change)).getNodePlan();
+    }
+
+    /** Returns the {@code limit} hottest and the {@code limit} largest chunks. */
+    public TopChunksReply getTopChunks(int limit) {
+        return runQuery(AdminRequest.newBuilder().setTopChunks(TopChunksQuery.newBuilder().setLimit(limit))).getTopChunks();
     }
 
     public MovesReply getMoves() {

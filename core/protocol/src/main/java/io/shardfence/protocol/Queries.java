@@ -16,7 +16,7 @@ public final class Queries {
             case HISTORY -> isLargePage(request.getHistory().getLimit());
             case MAP -> isLargePage(request.getMap().getLimit());
             case MOVES -> isLargePage(request.getMoves().getLimit());
-            case PLAN -> true;
+            case PLAN, NODE_PLAN, TOP_CHUNKS -> true;
             default -> false;
         };
     }

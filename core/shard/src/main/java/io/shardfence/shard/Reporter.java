@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.shard.state.RowAddress;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
@@ -24,6 +26,7 @@ final class Reporter {
     private final Replica replica;
     private final LongFunction<@Nullable CopySender> senders;
     private final DeferredTask report;
+    private final HotChunks hotChunks;
     private long reportNumber;
     private long lastReportMs;
     private long nextBroadcastMs = Long.MIN_VALUE;
@@ -35,6 +38,7 @@ final class Reporter {
         this.state = state;
         this.replica = replica;
         this.senders = senders;
+        this.hotChunks = new HotChunks(server.getNowMs());
         this.report = new DeferredTask(server.env().scheduler(), this::sendReport);
     }
 
@@ -50,6 +54,12 @@ final class Reporter {
     /** Records the version of the topology from which the replica has its target members. */
     void setTargetTopologyVersion(long version) {
         targetTopologyVersion = version;
+    }
+
+    void countOperation(Operation operation) {
+        if (hotChunks.takeSample()) {
+            hotChunks.recordSample(RowAddress.locate(operation.getKey(), state.getSpace()).chunk());
+        }
     }
 
     void onTick(long nowMs) {
@@ -74,7 +84,7 @@ final class Reporter {
             // The jitter keeps the shards of one server from computing their chunk sizes in the same turn.
             nextBroadcastMs =
                     lastReportMs + BROADCAST_INTERVAL_MS - server.env().random().nextLong(BROADCAST_INTERVAL_MS / 5);
-            builder.setChunkSizes(state.getSamples().computeSizes());
+            builder.setChunkSizes(state.getSamples().computeSizes().toBuilder().addAllHottestChunks(hotChunks.collectHottest(lastReportMs)));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion);
             }

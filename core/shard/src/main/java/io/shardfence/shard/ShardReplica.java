@@ -178,6 +178,7 @@ final class ShardReplica implements StateMachine {
     }
 
     void onOperation(PendingOperation pending) {
+        reporter.countOperation(pending.operation());
         operations.handleOperation(pending);
     }
 

@@ -31,6 +31,8 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/step-down", "step_down"),
             createRoute("POST", "/v1/plan", "plan.reshard", "range", "to"),
             createRoute("POST", "/v1/plan", "plan.drain", "shard"),
+            createRoute("POST", "/v1/nodes/plan", "node_plan"),
+            createRoute("GET", "/v1/chunks/top", "top_chunks"),
             createRoute("GET", "/v1/status", "status"),
             createRoute("GET", "/v1/health", "cluster_health"),
             createRoute("GET", "/v1/nodes/{node}/can-restart", "can_restart"),

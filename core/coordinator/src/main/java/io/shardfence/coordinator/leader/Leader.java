@@ -74,7 +74,7 @@ public final class Leader implements StateListener {
                         directives,
                         new BalancerQueries(context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaRepair),
                         jobQueries),
-                jobQueries);
+                jobQueries, loads);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobsAndBalancer);
     }
 

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** Answers queries from the applied state, once a quorum has confirmed that it is current. */
-record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs) {
+record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs, ShardLoads loads) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
     private static final int MAX_PAGE_SIZE = 10_000;
 
@@ -41,6 +41,8 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
             case JOB -> () -> findJob(request.getJob().getJob());
             case JOBS -> listRecords(request.getJobs(), this::listJobs);
             case PLAN -> () -> jobs.planJob(request.getPlan());
+            case NODE_PLAN -> new NodePlanTask(context, loads, request.getNodePlan());
+            case TOP_CHUNKS -> () -> reply.setTopChunks(new ChunkQueries(context).listTopChunks(request.getTopChunks()));
             case HISTORY -> listHistory(request.getHistory());
             case MAP -> () -> reply.setMap(listChunks(request.getMap()));
             case OUTCOME -> () -> findOutcome(request.getOutcome().getId());

@@ -74,6 +74,10 @@ public final class ShardReports {
         return getEntry(shard).convergedVersion;
     }
 
+    public ChunkSizes getChunkSizes(int shard) {
+        return getEntry(shard).sizes;
+    }
+
     public boolean hasChunkSizes(int shard) {
         return getEntry(shard).hasSizes;
     }

@@ -156,7 +156,7 @@ final class CommandValidator {
                 "a time zone such as UTC or Europe/Berlin");
     }
 
-    private void checkNodeChange(ChangeNodeCommand change) {
+    void checkNodeChange(ChangeNodeCommand change) {
         problems.checkCondition(
                 change.hasNode() || !change.getRemove().isEmpty(), "one of node and remove is required");
         checkOptionalName("remove", change.getRemove());

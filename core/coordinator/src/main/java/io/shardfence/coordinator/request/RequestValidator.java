@@ -32,6 +32,8 @@ final class RequestValidator {
                         "only a reshard or a drain has a plan");
                 commands.checkArguments(request.getPlan());
             }
+            case NODE_PLAN -> commands.checkNodeChange(request.getNodePlan());
+            case TOP_CHUNKS -> checkLimit(problems, request.getTopChunks().getLimit());
             case JOB -> commands.checkName("job", request.getJob().getJob());
             case OUTCOME -> commands.checkName("id", request.getOutcome().getId());
             case JOBS -> checkPage(problems, request.getJobs());

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
@@ -132,6 +133,15 @@ public final class Membership {
 
     Outcome changeNode(ChangeNodeCommand change) {
         Topology.Builder next = topology.toBuilder();
+        Outcome outcome = planNodeChange(change, next);
+        if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+            publishTopology(next);
+        }
+        return outcome;
+    }
+
+    /** Applies {@code change} to {@code next}, which must hold the present topology, and changes nothing else. */
+    public Outcome planNodeChange(ChangeNodeCommand change, Topology.Builder next) {
         Outcome.Builder outcome = Outcomes.createOk();
         Outcome refusal = change.getRemove().isEmpty() ? null : NodeChanges.markLeaving(next, change);
         if (refusal == null && change.hasNode()) {
@@ -142,11 +152,7 @@ public final class Membership {
         if (refusal == null) {
             refusal = NodeChanges.checkNodeCounts(next.build(), getReplicaCount());
         }
-        if (refusal != null) {
-            return refusal;
-        }
-        publishTopology(next);
-        return outcome.build();
+        return refusal != null ? refusal : outcome.build();
     }
 
     public int getReplicaCount() {

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.NodePlanReply;
+import io.shardfence.protocol.wire.AdminRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
@@ -42,6 +44,22 @@ class HealingTest {
         assertThat(cluster.getStatus().getBalanced()).isFalse();
         cluster.scheduler.runFor(2_000);
         assertThat(cluster.getStatus().getPendingReplicaWorkList()).containsExactly("3 shards are moving a replica or a leader");
+    }
+
+    @Test
+    void dryRunOfARemovalPredictsEachServersReplicas() {
+        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(6, IntStream.range(0, 70).map(shard -> 1).toArray()));
+        cluster.waitUntilBalanced();
+        ChangeNodeCommand.Builder removal = ChangeNodeCommand.newBuilder().setRemove("node-4");
+
+        NodePlanReply plan = cluster.runRequest(AdminRequest.newBuilder().setNodePlan(removal)).getNodePlan();
+        cluster.runSuccessfully(Commands.createNodeChange("remove", removal));
+        cluster.waitUntilBalanced();
+
+        assertThat(plan.getReplicaMoveCount()).isGreaterThanOrEqualTo(35);
+        assertThat(plan.getServersList()).isNotEmpty().allSatisfy(server -> assertThat(cluster.getView().getTopology().getShardsList())
+                .filteredOn(shard -> shard.getReplicasList().stream().anyMatch(node -> server.getName().equals("node-" + node)))
+                .hasSize(server.getPlannedReplicaCount()));
     }
 
     @Test

@@ -1,0 +1,65 @@
+package io.shardfence.cli.membership;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.Sizes;
+import io.shardfence.cli.support.Table;
+import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.wire.NodePlanReply;
+import io.shardfence.protocol.wire.ServerPlan;
+import java.io.IOException;
+import java.util.List;
+import java.util.StringJoiner;
+import picocli.CommandLine.Option;
+
+/** What {@code node remove} and {@code node replace} share. */
+abstract class RemovingNodeCommand extends ChangeNodeCommand {
+    private static final long POLL_INTERVAL_MS = 250;
+
+    @Option(names = "--dry-run", description = "Show which replicas would move, and change nothing.")
+    private boolean dryRun;
+
+    @Option(names = "--wait", description = "Show progress until the node has left, and may be shut down.")
+    private boolean waitForEnd;
+
+    final int removeNode(AdminClient admin, String name) throws IOException, InterruptedException {
+        if (name.isEmpty()) {
+            throw new IllegalArgumentException("the name of the node that leaves must not be empty");
+        }
+        if (dryRun) {
+            NodePlanReply plan = admin.getNodePlan(createChange(createAddedNode(getClusterFile()), name));
+            printResult(plan, () -> describePlan(plan));
+            return ExitCodes.OK;
+        }
+        int exitCode = changeMembership(admin, name);
+        if (waitForEnd && exitCode == ExitCodes.OK) {
+            waitUntilRemoved(admin, name);
+        }
+        return exitCode;
+    }
+
+    private void waitUntilRemoved(AdminClient admin, String name) throws InterruptedException {
+        List<String> shownWork = List.of();
+        while (admin.getShards().getNodesList().stream().anyMatch(node -> node.getName().equals(name))) {
+            List<String> work = admin.getStatus().getPendingReplicaWorkList();
+            if (!work.equals(shownWork)) {
+                work.forEach(text -> printNotice(Text.escapeUnprintable(text)));
+                shownWork = work;
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+        printNotice(Text.escapeUnprintable(name) + " has left the cluster.");
+    }
+
+    private static String describePlan(NodePlanReply plan) {
+        StringJoiner text = new StringJoiner("\n")
+                .add("Would move " + Text.formatCount(plan.getReplicaMoveCount(), "replica") + ", about " + Sizes.formatBytes(plan.getEstimatedBytes()) + ".");
+        Table table = new Table("SERVER", "REPLICAS", "THEN", "ROWS", "THEN");
+        for (ServerPlan server : plan.getServersList()) {
+            table.addRow(server.getName(), server.getReplicaCount(), server.getPlannedReplicaCount(), Sizes.formatBytes(server.getRowBytes()), Sizes.formatBytes(server.getPlannedRowBytes()));
+        }
+        text.add(table.formatOr("No server changes."));
+        plan.getBlockersList().forEach(blocker -> text.add("Blocked: " + Text.escapeUnprintable(blocker)));
+        return text.toString();
+    }
+}
