@@ -51,7 +51,9 @@ class MembershipCommandsTest {
     void dryRunShowsTheReplicasThatWouldMoveAndChangesNothing() {
         List<String> nodes = listNodes();
 
-        String plan = cluster.runCli("node", "replace", "server-1", "server-new", "--dry-run").expectExitCode(0).out();
+        String plan = cluster.runCli("node", "replace", "server-1", "server-new", "--dry-run")
+                .expectExitCode(0)
+                .out();
 
         assertThat(plan).containsPattern("server-1 +[1-9]\\d* +0 ").containsPattern("server-new +0 +[1-9]");
         assertThat(listNodes()).isEqualTo(nodes);

@@ -44,7 +44,10 @@ abstract class ChangeNodeCommand extends ChangeCommand {
 
     static io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
         var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName);
-        return (added == null ? change : change.setNode(added.toNodeInfo().toBuilder().clearId())).build();
+        return (added == null
+                        ? change
+                        : change.setNode(added.toNodeInfo().toBuilder().clearId()))
+                .build();
     }
 
     /** Returns the nodes that the file marks as leaving and that the coordinator no longer lists. */

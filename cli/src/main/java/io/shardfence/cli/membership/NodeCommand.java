@@ -1,11 +1,11 @@
 package io.shardfence.cli.membership;
 
-import io.shardfence.cli.support.Sizes;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.query.CanRestartCommand;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;

@@ -40,7 +40,8 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
 
     private void waitUntilRemoved(AdminClient admin, String name) throws InterruptedException {
         List<String> shownWork = List.of();
-        while (admin.getShards().getNodesList().stream().anyMatch(node -> node.getName().equals(name))) {
+        while (admin.getShards().getNodesList().stream()
+                .anyMatch(node -> node.getName().equals(name))) {
             List<String> work = admin.getStatus().getPendingReplicaWorkList();
             if (!work.equals(shownWork)) {
                 work.forEach(text -> printNotice(Text.escapeUnprintable(text)));
@@ -53,10 +54,16 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
 
     private static String describePlan(NodePlanReply plan) {
         StringJoiner text = new StringJoiner("\n")
-                .add("Would move " + Text.formatCount(plan.getReplicaMoveCount(), "replica") + ", about " + Sizes.formatBytes(plan.getEstimatedBytes()) + ".");
+                .add("Would move " + Text.formatCount(plan.getReplicaMoveCount(), "replica") + ", about "
+                        + Sizes.formatBytes(plan.getEstimatedBytes()) + ".");
         Table table = new Table("SERVER", "REPLICAS", "THEN", "ROWS", "THEN");
         for (ServerPlan server : plan.getServersList()) {
-            table.addRow(server.getName(), server.getReplicaCount(), server.getPlannedReplicaCount(), Sizes.formatBytes(server.getRowBytes()), Sizes.formatBytes(server.getPlannedRowBytes()));
+            table.addRow(
+                    server.getName(),
+                    server.getReplicaCount(),
+                    server.getPlannedReplicaCount(),
+                    Sizes.formatBytes(server.getRowBytes()),
+                    Sizes.formatBytes(server.getPlannedRowBytes()));
         }
         text.add(table.formatOr("No server changes."));
         plan.getBlockersList().forEach(blocker -> text.add("Blocked: " + Text.escapeUnprintable(blocker)));

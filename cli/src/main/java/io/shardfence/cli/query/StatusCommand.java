@@ -1,6 +1,5 @@
 package io.shardfence.cli.query;
 
-import java.util.stream.Stream;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
@@ -21,6 +20,7 @@ import io.shardfence.protocol.wire.WaitingGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 @Command(description = "Show unavailable groups and unusable replicas, the leader, holds, moves and jobs.")

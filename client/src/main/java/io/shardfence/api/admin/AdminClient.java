@@ -1,9 +1,5 @@
 package io.shardfence.api.admin;
 
-import io.shardfence.protocol.wire.NodePlanReply;
-import io.shardfence.protocol.wire.ChangeNodeCommand;
-import io.shardfence.protocol.wire.TopChunksReply;
-import io.shardfence.protocol.wire.TopChunksQuery;
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
@@ -16,6 +12,7 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.CanRestartQuery;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.ClusterHealthQuery;
 import io.shardfence.protocol.wire.Command;
@@ -32,6 +29,7 @@ import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.MapReply;
 import io.shardfence.protocol.wire.MovesQuery;
 import io.shardfence.protocol.wire.MovesReply;
+import io.shardfence.protocol.wire.NodePlanReply;
 import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.PageQuery;
@@ -50,6 +48,8 @@ import io.shardfence.protocol.wire.StepDownReply;
 import io.shardfence.protocol.wire.StepDownRequest;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.StopIds;
+import io.shardfence.protocol.wire.TopChunksQuery;
+import io.shardfence.protocol.wire.TopChunksReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
 import java.nio.file.Path;
@@ -242,7 +242,9 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the {@code limit} hottest and the {@code limit} largest chunks. */
     public TopChunksReply getTopChunks(int limit) {
-        return runQuery(AdminRequest.newBuilder().setTopChunks(TopChunksQuery.newBuilder().setLimit(limit))).getTopChunks();
+        return runQuery(AdminRequest.newBuilder()
+                        .setTopChunks(TopChunksQuery.newBuilder().setLimit(limit)))
+                .getTopChunks();
     }
 
     public MovesReply getMoves() {

@@ -1,21 +1,21 @@
 package io.shardfence.protocol;
 
-import io.shardfence.protocol.wire.Topology;
-import java.util.IntSummaryStatistics;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Chooses servers for replicas. It spreads a shard over zones first and hosts second, and then evens out the replicas
@@ -76,7 +76,8 @@ public final class ReplicaPlacement {
      * Moves one replica to a server that passes {@code hasRoom}, if that spreads the shard better over zones or hosts, or
      * evens out the replicas without spreading it worse.
      */
-    public Optional<List<Integer>> rebalanceReplicas(List<Integer> replicas, Candidates candidates, IntPredicate hasRoom) {
+    public Optional<List<Integer>> rebalanceReplicas(
+            List<Integer> replicas, Candidates candidates, IntPredicate hasRoom) {
         List<Integer> busiestFirst = new ArrayList<>(replicas);
         busiestFirst.sort(Comparator.comparingDouble(node -> -getRemovedCost(node)));
         if (mayLackSpread(replicas, candidates)) {
@@ -92,8 +93,8 @@ public final class ReplicaPlacement {
             if (candidates.minAddedCost() >= savedCost) {
                 break;
             }
-            Optional<List<Integer>> evened =
-                    moveReplica(replicas, node, candidates, server -> getAddedCost(server) < savedCost && hasRoom.test(server), 0);
+            Optional<List<Integer>> evened = moveReplica(
+                    replicas, node, candidates, server -> getAddedCost(server) < savedCost && hasRoom.test(server), 0);
             if (evened.isPresent()) {
                 return evened;
             }
@@ -104,7 +105,9 @@ public final class ReplicaPlacement {
     /** Returns whether some candidate, however full, would spread the shard better over zones or hosts. */
     public boolean canSpread(List<Integer> replicas, Candidates candidates) {
         return mayLackSpread(replicas, candidates)
-                && replicas.stream().anyMatch(node -> findSuccessor(replicas, node, candidates, server -> true, 1).isPresent());
+                && replicas.stream()
+                        .anyMatch(node -> findSuccessor(replicas, node, candidates, server -> true, 1)
+                                .isPresent());
     }
 
     /** Prefers another replica as leader if that evens out the leader counts. */
@@ -121,7 +124,8 @@ public final class ReplicaPlacement {
 
     private Optional<List<Integer>> moveReplica(
             List<Integer> replicas, int node, Candidates candidates, IntPredicate filter, int minSpreadGain) {
-        return findSuccessor(replicas, node, candidates, filter, minSpreadGain).map(server -> substituteReplica(replicas, node, server));
+        return findSuccessor(replicas, node, candidates, filter, minSpreadGain)
+                .map(server -> substituteReplica(replicas, node, server));
     }
 
     private Optional<Integer> findSuccessor(
@@ -131,7 +135,10 @@ public final class ReplicaPlacement {
         if (maxCost < 0) {
             return Optional.empty();
         }
-        return chooseReplacement(replicas, node, candidates.servers().stream().filter(filter::test).toList())
+        return chooseReplacement(
+                        replicas,
+                        node,
+                        candidates.servers().stream().filter(filter::test).toList())
                 .filter(chosen -> getSharingCost(others, chosen) <= maxCost);
     }
 
@@ -164,8 +171,12 @@ public final class ReplicaPlacement {
 
     /** Returns whether one zone or host has at least two replicas more than another of the {@code domainCount}. */
     private boolean isUneven(List<Integer> replicas, Function<NodeInfo, String> getDomain, long domainCount) {
-        List<String> domains = replicas.stream().map(this::getNode).map(getDomain).toList();
-        IntSummaryStatistics counts = domains.stream().distinct().mapToInt(domain -> Collections.frequency(domains, domain)).summaryStatistics();
+        List<String> domains =
+                replicas.stream().map(this::getNode).map(getDomain).toList();
+        IntSummaryStatistics counts = domains.stream()
+                .distinct()
+                .mapToInt(domain -> Collections.frequency(domains, domain))
+                .summaryStatistics();
         return counts.getMax() - (counts.getCount() < domainCount ? 0 : counts.getMin()) >= 2;
     }
 

@@ -1,15 +1,15 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.DiskSize;
-import java.util.function.IntToDoubleFunction;
-import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 
 /** The rules of a topology that several modules apply. Node id 0 means none. */
 public final class Topologies {
@@ -61,10 +61,14 @@ public final class Topologies {
 
     /** Returns a function from a server's id to the size of its disk, relative to the mean of the recorded sizes. */
     public static IntToDoubleFunction getDiskWeights(Topology topology) {
-        double meanBytes = topology.getDiskSizesList().stream().mapToLong(DiskSize::getByteCount).average().orElse(1);
+        double meanBytes = topology.getDiskSizesList().stream()
+                .mapToLong(DiskSize::getByteCount)
+                .average()
+                .orElse(1);
         Int2DoubleLinkedOpenHashMap weights = new Int2DoubleLinkedOpenHashMap();
         weights.defaultReturnValue(1);
-        topology.getDiskSizesList().forEach(size -> weights.put(size.getNode(), (double) size.getByteCount() / meanBytes));
+        topology.getDiskSizesList()
+                .forEach(size -> weights.put(size.getNode(), (double) size.getByteCount() / meanBytes));
         return weights;
     }
 }

@@ -60,7 +60,8 @@ class ReplicaPlacementTest {
     @Test
     void rebalancingRestoresLostZone() {
         ReplicaPlacement placement = new ReplicaPlacement(createNodes(4, 3), List.of(createShard(0, 1, 3)));
-        assertThat(placement.rebalanceReplicas(List.of(0, 1, 3), placement.selectCandidates(listIds(4)), server -> true))
+        assertThat(placement.rebalanceReplicas(
+                        List.of(0, 1, 3), placement.selectCandidates(listIds(4)), server -> true))
                 .contains(List.of(1, 3, 2));
     }
 

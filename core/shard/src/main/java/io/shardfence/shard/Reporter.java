@@ -1,14 +1,14 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.Operation;
-import io.shardfence.shard.state.RowAddress;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
+import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -58,7 +58,8 @@ final class Reporter {
 
     void countOperation(Operation operation) {
         if (hotChunks.takeSample()) {
-            hotChunks.recordSample(RowAddress.locate(operation.getKey(), state.getSpace()).chunk());
+            hotChunks.recordSample(
+                    RowAddress.locate(operation.getKey(), state.getSpace()).chunk());
         }
     }
 
@@ -84,7 +85,8 @@ final class Reporter {
             // The jitter keeps the shards of one server from computing their chunk sizes in the same turn.
             nextBroadcastMs =
                     lastReportMs + BROADCAST_INTERVAL_MS - server.env().random().nextLong(BROADCAST_INTERVAL_MS / 5);
-            builder.setChunkSizes(state.getSamples().computeSizes().toBuilder().addAllHottestChunks(hotChunks.collectHottest(lastReportMs)));
+            builder.setChunkSizes(state.getSamples().computeSizes().toBuilder()
+                    .addAllHottestChunks(hotChunks.collectHottest(lastReportMs)));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion);
             }

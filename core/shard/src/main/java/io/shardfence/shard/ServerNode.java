@@ -1,8 +1,7 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.DiskReport;
-import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -14,6 +13,7 @@ import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HealthProbe;
 import io.shardfence.protocol.wire.HealthProbeReply;
@@ -296,7 +296,9 @@ public final class ServerNode implements Endpoint {
                 .setFreeBytes(usage.freeBytes())
                 .setReserveBytes(usage.reserveBytes())
                 .setStoredBytes(usage.liveTableBytes())
-                .setRowBytes(getShardViews().stream().mapToLong(view -> view.state().getByteCount()).sum())
+                .setRowBytes(getShardViews().stream()
+                        .mapToLong(view -> view.state().getByteCount())
+                        .sum())
                 .build();
     }
 

@@ -186,7 +186,9 @@ final class LivenessPhase {
     private void waitUntilIdle() {
         simulation.waitWhile(() -> {
             StatusReply status = simulation.readStatus();
-            if (status.getActiveJobsCount() == 0 && status.getMovesInFlight() == 0 && (status.getBalanced() || isBlockedByFaultyNode(status))) {
+            if (status.getActiveJobsCount() == 0
+                    && status.getMovesInFlight() == 0
+                    && (status.getBalanced() || isBlockedByFaultyNode(status))) {
                 return Optional.empty();
             }
             cluster.getScheduler().runFor(STATUS_INTERVAL_MS);

@@ -51,7 +51,9 @@ final class BalanceRound {
         ordinaryChunkBytes = estimateChunkBytes(context, shards);
         // A shard that cannot take its share must not keep the other shards above the mean.
         long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
-        this.shards = shards.stream().filter(shard -> loads.getLoad(shard) >= meanLoad || hasRoom(shard)).toList();
+        this.shards = shards.stream()
+                .filter(shard -> loads.getLoad(shard) >= meanLoad || hasRoom(shard))
+                .toList();
         shardCount = this.shards.size();
         for (int shard : this.shards) {
             totalLoad += loads.getLoad(shard);
@@ -127,7 +129,10 @@ final class BalanceRound {
         long donorLoad = loads.getMinLoad(donor);
         long difference = donorLoad - loads.getMaxLoad(recipient);
         ChunkMap map = context.state().map;
-        if (donorLoad <= getMeanLoad() || difference <= tolerance.getMaxDifference(getMeanLoad(), map.getChunkCount(donor), map.getChunkCount(recipient))) {
+        if (donorLoad <= getMeanLoad()
+                || difference
+                        <= tolerance.getMaxDifference(
+                                getMeanLoad(), map.getChunkCount(donor), map.getChunkCount(recipient))) {
             return -1;
         }
         return Math.min(difference / 2 - ShardLoads.CHUNK_COST_BYTES, getRoom(recipient));

@@ -95,7 +95,8 @@ final class Balancer {
     }
 
     private void fillSlots(ServerTraffic queued, long maxQueuedLoad) {
-        createRounds(loads.getRecentGrowthBytes(),
+        createRounds(
+                        loads.getRecentGrowthBytes(),
                         shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
                         shard -> isUsable(shard) && queued.getReceivedLoad(shard) < maxQueuedLoad)
                 .forEachOrdered(round -> {
@@ -139,7 +140,8 @@ final class Balancer {
 
     /** One round for the chunks that no rule governs, over all shards, and one for each rule, over its shards. */
     private Stream<BalanceRound> createRounds(long noiseBytes, IntPredicate canDonate, IntPredicate canReceive) {
-        boolean isBalancing = opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
+        boolean isBalancing =
+                opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
         Tolerance tolerance = new Tolerance(isBalancing ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
         Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
                 .filter(rule -> rule.shards().size() > 1)
@@ -149,13 +151,17 @@ final class Balancer {
 
     private BalanceRound createRound(
             PlacementRules.@Nullable Rule rule,
-            Stream<Integer> shards, Tolerance tolerance, IntPredicate canDonate,
+            Stream<Integer> shards,
+            Tolerance tolerance,
+            IntPredicate canDonate,
             IntPredicate canReceive) {
         return new BalanceRound(
                 context,
                 loads,
                 new ChunkPicker(context, opener, rule),
-                getLoadSharingShards(shards), tolerance, canDonate,
+                getLoadSharingShards(shards),
+                tolerance,
+                canDonate,
                 canReceive);
     }
 
@@ -165,7 +171,9 @@ final class Balancer {
     }
 
     private List<Integer> getLoadSharingShards(Stream<Integer> shards) {
-        return shards.filter(shard -> ShardWeights.sharesLoad(context.state().getTopology().getShards(shard))).toList();
+        return shards.filter(shard ->
+                        ShardWeights.sharesLoad(context.state().getTopology().getShards(shard)))
+                .toList();
     }
 
     private boolean isUsable(int shard) {

@@ -12,7 +12,9 @@ record BalancerQueries(
         MoveTracker moves,
         MoveOpener opener,
         ShardLoads loads,
-        ProgressMeter meter, ChunkRepair chunkRepair, ReplicaRepair replicaRepair) {
+        ProgressMeter meter,
+        ChunkRepair chunkRepair,
+        ReplicaRepair replicaRepair) {
     /** Adds the moves in flight, the pending work and the forecast to {@code status}. Returns whether work remains to begin. */
     boolean describeBalancer(StatusReply.Builder status) {
         status.setMovesInFlight(opener.getMovesInFlight())
@@ -36,7 +38,8 @@ record BalancerQueries(
         if (hasUsefulMove) {
             for (Int2LongMap.Entry surplus : balancer.estimateSurplusLoads().int2LongEntrySet()) {
                 int shard = surplus.getIntKey();
-                double fraction = (double) surplus.getLongValue() / (double) Math.max(surplus.getLongValue(), loads.getOwnedLoad(shard));
+                double fraction = (double) surplus.getLongValue()
+                        / (double) Math.max(surplus.getLongValue(), loads.getOwnedLoad(shard));
                 remainingBytes += (long)
                         (fraction * (double) context.reports().getReport(shard).getByteCount());
                 remainingMoveCount += Math.round(fraction * context.state().getChunkCount(shard));
@@ -64,6 +67,7 @@ record BalancerQueries(
             return Optional.of(WaitReasons.FREE_SLOT);
         }
         return WaitReasons.explainShards(context, context.state().membership.getActiveShards())
-.or(() -> Optional.of("the shards' sizes to stop changing fast").filter(reason -> copies.isEmpty() && loads.getRecentGrowthBytes() > 0));
+                .or(() -> Optional.of("the shards' sizes to stop changing fast")
+                        .filter(reason -> copies.isEmpty() && loads.getRecentGrowthBytes() > 0));
     }
 }

@@ -1,10 +1,10 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.coordinator.state.Membership;
-import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.coordinator.state.JobPlan;
 import io.shardfence.coordinator.state.JobPlanner;
+import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.NodeRole;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
@@ -30,15 +30,20 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
     List<Integer> listUnfitFounders() {
         List<Integer> servers = Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER);
         List<Integer> unfit = servers.stream()
-                .filter(server -> !context.liveness().isAlive(server) || loads.getDiskSpace().getServerRoom(server, DiskSpace.BALANCE_LIMIT) == 0)
+                .filter(server -> !context.liveness().isAlive(server)
+                        || loads.getDiskSpace().getServerRoom(server, DiskSpace.BALANCE_LIMIT) == 0)
                 .toList();
         return servers.size() - unfit.size() >= context.state().membership.getReplicaCount()
                 ? unfit
-                : servers.stream().filter(server -> !context.liveness().isAlive(server)).toList();
+                : servers.stream()
+                        .filter(server -> !context.liveness().isAlive(server))
+                        .toList();
     }
 
     static String formatBytes(long byteCount) {
-        return byteCount < (1 << 20) ? byteCount + " B" : String.format(Locale.ROOT, "%.1f MiB", (double) byteCount / (1 << 20));
+        return byteCount < (1 << 20)
+                ? byteCount + " B"
+                : String.format(Locale.ROOT, "%.1f MiB", (double) byteCount / (1 << 20));
     }
 
     /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
@@ -52,9 +57,11 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         for (Int2LongMap.Entry needed : bytesByServer.int2LongEntrySet()) {
             long roomBytes = space.getServerRoom(needed.getIntKey(), DiskSpace.HARD_LIMIT);
             if (needed.getLongValue() > roomBytes) {
-                return Optional.of("the job does not fit: server " + context.liveness().getNodeName(needed.getIntKey())
-                        + " would receive about " + formatBytes(needed.getLongValue()) + " before any donor deletes a row, and has room for "
-                        + formatBytes(roomBytes));
+                return Optional.of(
+                        "the job does not fit: server " + context.liveness().getNodeName(needed.getIntKey())
+                                + " would receive about " + formatBytes(needed.getLongValue())
+                                + " before any donor deletes a row, and has room for "
+                                + formatBytes(roomBytes));
             }
         }
         return Optional.empty();
@@ -66,11 +73,14 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         long totalBytes = context.reports().getReport(shard).getByteCount();
         long remainingBytes = totalBytes;
         for (int recipient : context.state().membership.getActiveShards()) {
-            if (recipient == shard || space.getShardRoom(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
+            if (recipient == shard
+                    || space.getShardRoom(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
                 continue;
             }
             long byteCount = remainingBytes;
-            List<Integer> gainingServers = getReplicas(recipient).stream().filter(server -> !getReplicas(shard).contains(server)).toList();
+            List<Integer> gainingServers = getReplicas(recipient).stream()
+                    .filter(server -> !getReplicas(shard).contains(server))
+                    .toList();
             for (int server : gainingServers) {
                 byteCount = Math.min(byteCount, space.getServerRoom(server, DiskSpace.HARD_LIMIT));
             }

@@ -21,7 +21,8 @@ record ChunkQueries(LeaderContext context) {
 
     TopChunksReply listTopChunks(TopChunksQuery query) {
         int limit = query.getLimit() == 0 ? DEFAULT_LIMIT : Math.min(query.getLimit(), MAX_LIMIT);
-        Comparator<Candidate> order = Comparator.comparingLong(Candidate::value).thenComparingInt(candidate -> -candidate.chunk());
+        Comparator<Candidate> order =
+                Comparator.comparingLong(Candidate::value).thenComparingInt(candidate -> -candidate.chunk());
         PriorityQueue<Candidate> hottest = new PriorityQueue<>(order);
         PriorityQueue<Candidate> largest = new PriorityQueue<>(order);
         for (int shard = 0; shard < context.state().getTopology().getShardsCount(); shard++) {
@@ -31,11 +32,18 @@ record ChunkQueries(LeaderContext context) {
             }
             if (context.reports().getLeaderNode(shard) != 0) {
                 for (ChunkActivity activity : sizes.getHottestChunksList()) {
-                    offerCandidate(hottest, new Candidate(activity.getChunk(), activity.getOperationsPerSecond()), shard, limit);
+                    offerCandidate(
+                            hottest,
+                            new Candidate(activity.getChunk(), activity.getOperationsPerSecond()),
+                            shard,
+                            limit);
                 }
             }
         }
-        return TopChunksReply.newBuilder().addAllHottest(describeChunks(hottest)).addAllLargest(describeChunks(largest)).build();
+        return TopChunksReply.newBuilder()
+                .addAllHottest(describeChunks(hottest))
+                .addAllLargest(describeChunks(largest))
+                .build();
     }
 
     /** A shard also reports the chunks that it has staged, and the operations that it redirects. */
@@ -59,10 +67,17 @@ record ChunkQueries(LeaderContext context) {
     private ChunkSummary describeChunk(int chunk) {
         ChunkSpace space = context.state().map.getSpace();
         int owner = context.state().getOwner(chunk);
-        ChunkSummary.Builder summary = ChunkSummary.newBuilder().setStart(space.getFirstPosition(chunk)).setEnd(space.getLastPosition(chunk)).setOwner(owner);
+        ChunkSummary.Builder summary = ChunkSummary.newBuilder()
+                .setStart(space.getFirstPosition(chunk))
+                .setEnd(space.getLastPosition(chunk))
+                .setOwner(owner);
         ChunkSizes sizes = context.reports().getChunkSizes(owner);
-        sizes.getLargestChunksList().stream().filter(size -> size.getChunk() == chunk).forEach(size -> summary.setByteCount(size.getByteCount()));
-        sizes.getHottestChunksList().stream().filter(activity -> activity.getChunk() == chunk).forEach(activity -> summary.setOperationsPerSecond(activity.getOperationsPerSecond()));
+        sizes.getLargestChunksList().stream()
+                .filter(size -> size.getChunk() == chunk)
+                .forEach(size -> summary.setByteCount(size.getByteCount()));
+        sizes.getHottestChunksList().stream()
+                .filter(activity -> activity.getChunk() == chunk)
+                .forEach(activity -> summary.setOperationsPerSecond(activity.getOperationsPerSecond()));
         return summary.build();
     }
 }

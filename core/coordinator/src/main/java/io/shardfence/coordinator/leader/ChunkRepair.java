@@ -1,15 +1,14 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.ChunkSpace;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.PlacementRules;
-import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,25 +50,37 @@ final class ChunkRepair {
     List<String> describePendingWork() {
         List<String> work = new ArrayList<>();
         for (NodeInfo server : listOverfullServers()) {
-            long percent = Math.round(100 * DiskSpace.getFullness(context.liveness().getRecentHeartbeat(server.getId()).getDisk()));
-            work.add("server " + server.getName() + " is " + percent + "% full"
-                    + (getLeavingBytes(server.getId()) > 0 ? " and sheds chunks" : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
+            long percent = Math.round(100
+                    * DiskSpace.getFullness(context.liveness()
+                            .getRecentHeartbeat(server.getId())
+                            .getDisk()));
+            work.add(
+                    "server " + server.getName() + " is " + percent + "% full"
+                            + (getLeavingBytes(server.getId()) > 0
+                                    ? " and sheds chunks"
+                                    : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
         }
-        findViolations().forEach((rule, donors) -> work.add("rule " + rule.id() + " has chunks on shard " + donors.getInt(0) + ", which it does not allow"
-                + (findRecipient(getActiveShards(rule), 0) < 0 ? "; none of its shards has room and reports" : "")));
+        findViolations()
+                .forEach((rule, donors) -> work.add(
+                        "rule " + rule.id() + " has chunks on shard " + donors.getInt(0) + ", which it does not allow"
+                                + (findRecipient(getActiveShards(rule), 0) < 0
+                                        ? "; none of its shards has room and reports"
+                                        : "")));
         return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
     }
 
     private List<NodeInfo> listOverfullServers() {
         return context.state().getTopology().getNodesList().stream()
-                .filter(node -> loads.getDiskSpace().getExcessBytes(node.getId()) > 0)
+                .filter(node -> context.liveness().isAlive(node.getId())
+                        && loads.getDiskSpace().getExcessBytes(node.getId()) > 0)
                 .toList();
     }
 
     private void shedChunks(int server) {
         long excessBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
         List<ShardInfo> largestFirst = new ArrayList<>(listHostedShards(server));
-        largestFirst.sort(Comparator.comparingLong(shard -> -context.reports().getReport(shard.getId()).getByteCount()));
+        largestFirst.sort(Comparator.comparingLong(
+                shard -> -context.reports().getReport(shard.getId()).getByteCount()));
         for (ShardInfo donor : largestFirst) {
             int chunk = context.state().map.findNextChunk(donor.getId(), 0);
             while (chunk >= 0 && excessBytes > 0 && canDonate(donor.getId())) {
@@ -77,7 +88,9 @@ final class ChunkRepair {
                 if (next == chunk) {
                     long byteCount = shedChunk(chunk, donor.getId(), server);
                     excessBytes -= Math.max(0, byteCount);
-                    next = byteCount >= 0 ? chunk + 1 : context.state().placementRules.findNextBoundary(chunk);
+                    next = byteCount >= 0
+                            ? chunk + 1
+                            : context.state().placementRules.findNextBoundary(chunk);
                 }
                 chunk = context.state().map.findNextChunk(donor.getId(), next);
             }
@@ -87,7 +100,11 @@ final class ChunkRepair {
     /** Returns the size bound of the move, or -1 if no shard that avoids {@code server} can take the chunk. */
     private long shedChunk(int chunk, int donor, int server) {
         List<Integer> allowed = DrainDriver.getAllowedRecipients(context.state(), chunk, donor).stream()
-                .filter(shard -> !context.state().getTopology().getShards(shard).getReplicasList().contains(server))
+                .filter(shard -> !context.state()
+                        .getTopology()
+                        .getShards(shard)
+                        .getReplicasList()
+                        .contains(server))
                 .toList();
         return openMove(chunk, donor, allowed);
     }
@@ -115,14 +132,16 @@ final class ChunkRepair {
 
     private int findRecipient(List<Integer> allowed, long byteCount) {
         return allowed.stream()
-                .filter(shard -> opener.canAddCopy(shard) && loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT) > byteCount)
+                .filter(shard -> opener.canAddCopy(shard)
+                        && loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT) > byteCount)
                 .min(Comparator.comparingLong(loads::getMaxLoad))
                 .orElse(-1);
     }
 
     /** Only a drain puts a chunk outside its rule, and its beginning and its end change the topology's version. */
     private Map<PlacementRules.Rule, IntList> findViolations() {
-        List<PlacementRules.Rule> rules = List.copyOf(context.state().placementRules.getRules());
+        List<PlacementRules.Rule> rules =
+                List.copyOf(context.state().placementRules.getRules());
         long topologyVersion = context.state().getTopology().getVersion();
         if (topologyVersion != checkedTopologyVersion || !rules.equals(checkedRules)) {
             checkedTopologyVersion = topologyVersion;
@@ -132,7 +151,8 @@ final class ChunkRepair {
                     .filter(rule -> !getActiveShards(rule).isEmpty())
                     .forEach(rule -> violatorsByRule.put(rule, listOwnersOutside(rule)));
         }
-        violatorsByRule.forEach((rule, donors) -> donors.removeIf(donor -> !context.state().map.ownsAnyChunk(donor, ChunkSpace.createRange(rule.start(), rule.end()))));
+        violatorsByRule.forEach((rule, donors) -> donors.removeIf(
+                donor -> !context.state().map.ownsAnyChunk(donor, ChunkSpace.createRange(rule.start(), rule.end()))));
         violatorsByRule.values().removeIf(IntList::isEmpty);
         return violatorsByRule;
     }
@@ -174,6 +194,8 @@ final class ChunkRepair {
     }
 
     private List<ShardInfo> listHostedShards(int server) {
-        return context.state().getTopology().getShardsList().stream().filter(shard -> shard.getReplicasList().contains(server)).toList();
+        return context.state().getTopology().getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().contains(server))
+                .toList();
     }
 }

@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.CoordinatorAction;
-import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
@@ -38,7 +37,12 @@ final class CommandHandler {
     /** {@code sequencesByShard} holds the list that each remaining shard must acknowledge. */
     private record Cleanup(boolean replayed, Int2LongLinkedOpenHashMap sequencesByShard) {}
 
-    CommandHandler(LeaderContext context, Proposer proposer, DirectiveSender directives, MoveTracker moves, CapacityCheck capacity) {
+    CommandHandler(
+            LeaderContext context,
+            Proposer proposer,
+            DirectiveSender directives,
+            MoveTracker moves,
+            CapacityCheck capacity) {
         this.context = context;
         this.proposer = proposer;
         this.directives = directives;
@@ -115,12 +119,17 @@ final class CommandHandler {
     private CoordinatorAction createAction(Command command) {
         CoordinatorAction action = CommandActions.createAction(command);
         if (action.hasBeginJob()) {
-            return action.toBuilder().setCapacityRefusal(capacity.findRefusal(action.getBeginJob()).orElse("")).build();
+            return action.toBuilder()
+                    .setCapacityRefusal(
+                            capacity.findRefusal(action.getBeginJob()).orElse(""))
+                    .build();
         }
         if (!command.hasAddShards()) {
             return action;
         }
-        return action.toBuilder().addAllSilentServers(capacity.listUnfitFounders()).build();
+        return action.toBuilder()
+                .addAllSilentServers(capacity.listUnfitFounders())
+                .build();
     }
 
     private Blocker omitAppliedShard(Blocker blocker) {

@@ -39,7 +39,10 @@ final class DiskSizes {
                 .filter(silent -> context.state().membership.findNode(silent.getNode()) != null)
                 .forEach(silent -> sizes.putIfAbsent(silent.getNode(), silent.getByteCount()));
         return sizes.entrySet().stream()
-                .map(size -> DiskSize.newBuilder().setNode(size.getKey()).setByteCount(size.getValue()).build())
+                .map(size -> DiskSize.newBuilder()
+                        .setNode(size.getKey())
+                        .setByteCount(size.getValue())
+                        .build())
                 .toList();
     }
 
@@ -48,14 +51,20 @@ final class DiskSizes {
         for (NodeInfo node : context.state().getTopology().getNodesList()) {
             long capacityBytes = getReport(context, node.getId()).getCapacityBytes();
             if (capacityBytes > 0) {
-                serversByDisk.computeIfAbsent(new Disk(node.getHost(), capacityBytes), disk -> new ArrayList<>()).add(node.getId());
+                serversByDisk
+                        .computeIfAbsent(new Disk(node.getHost(), capacityBytes), disk -> new ArrayList<>())
+                        .add(node.getId());
             }
         }
         Map<Integer, Long> sizes = new LinkedHashMap<>();
         serversByDisk.forEach((disk, servers) -> {
-            double usableBytes = servers.stream().mapToLong(server -> DiskSpace.getUsableBytes(getReport(context, server))).average().orElseThrow();
+            double usableBytes = servers.stream()
+                    .mapToLong(server -> DiskSpace.getUsableBytes(getReport(context, server)))
+                    .average()
+                    .orElseThrow();
             // The lower bound keeps a disk that is all but full from being recorded at every change of its last bytes.
-            long size = Math.max(1 + disk.capacityBytes() / 100, Math.min(disk.capacityBytes(), (long) (usableBytes / MIN_USABLE_SHARE)));
+            long size = Math.max(1 + disk.capacityBytes() / 100, Math.min(disk.capacityBytes(), (long)
+                    (usableBytes / MIN_USABLE_SHARE)));
             servers.forEach(server -> sizes.put(server, size));
         });
         return sizes;

@@ -1,17 +1,17 @@
 package io.shardfence.coordinator.leader;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.function.IntToLongFunction;
 
 /**
  * The servers' disks at one moment, with the rows that are on their way. Sizes are bytes of rows, as shards report them.
- * A server whose disk is unknown has unlimited room. See journal/capacity.md.
+ * A silent server counts as it last reported, since it must catch up when it returns, and one that never did has unlimited room. See journal/capacity.md.
  */
 final class DiskSpace {
     /** The shares of a server's usable space up to which it takes optional data, keeps data, and takes data that must go somewhere. */
@@ -25,7 +25,7 @@ final class DiskSpace {
 
     private static final double MIN_STORED_RATIO = 0.2;
     /** Stored bytes beyond this multiple of the rows are deleted or overwritten rows, which the store reclaims by itself. */
-    private static final double MAX_STORED_RATIO = 1.1;
+    private static final double MAX_STORED_RATIO = 2;
 
     private final Topology topology;
     private final Int2ObjectLinkedOpenHashMap<DiskReport> reports = new Int2ObjectLinkedOpenHashMap<>();
@@ -43,7 +43,7 @@ final class DiskSpace {
         long storedBytes = 0;
         long rowBytes = 0;
         for (NodeInfo node : topology.getNodesList()) {
-            DiskReport report = context.liveness().getRecentHeartbeat(node.getId()).getDisk();
+            DiskReport report = context.liveness().getLatestDisk(node.getId());
             if (report.getCapacityBytes() > 0) {
                 reports.put(node.getId(), report);
                 pendingBytesByNode.put(node.getId(), -report.getRowBytes());
@@ -56,7 +56,9 @@ final class DiskSpace {
                 : Math.max(MIN_STORED_RATIO, Math.min(MAX_STORED_RATIO, (double) storedBytes / (double) rowBytes));
         // What a server's shards own beyond its own report covers new replicas, lagging ones and the report's age.
         for (ShardInfo shard : topology.getShardsList()) {
-            bytesByShard[shard.getId()] = context.reports().getReport(shard.getId()).getByteCount() + getIncomingBytes.applyAsLong(shard.getId());
+            bytesByShard[shard.getId()] =
+                    context.reports().getReport(shard.getId()).getByteCount()
+                            + getIncomingBytes.applyAsLong(shard.getId());
             reserveOnShard(shard.getId(), bytesByShard[shard.getId()]);
         }
         for (Int2LongMap.Entry pending : pendingBytesByNode.int2LongEntrySet()) {
@@ -88,8 +90,12 @@ final class DiskSpace {
     /** Returns the room of the shard's fullest replica. */
     long getShardRoom(int shard, double limit) {
         long roomBytes = Long.MAX_VALUE;
-        for (int index = 0; shard < topology.getShardsCount() && index < topology.getShards(shard).getReplicasCount(); index++) {
-            roomBytes = Math.min(roomBytes, getServerRoom(topology.getShards(shard).getReplicas(index), limit));
+        for (int index = 0;
+                shard < topology.getShardsCount()
+                        && index < topology.getShards(shard).getReplicasCount();
+                index++) {
+            roomBytes =
+                    Math.min(roomBytes, getServerRoom(topology.getShards(shard).getReplicas(index), limit));
         }
         return roomBytes;
     }
@@ -101,7 +107,10 @@ final class DiskSpace {
             return 0;
         }
         double liveBytes = Math.min((double) report.getStoredBytes(), MAX_STORED_RATIO * (double) report.getRowBytes());
-        return Math.max(0, (long) ((liveBytes - SHED_LIMIT * (double) getUsableBytes(report)) / storedRatio) - departedBytesByNode.get(server));
+        return Math.max(
+                0,
+                (long) ((liveBytes - SHED_LIMIT * (double) getUsableBytes(report)) / storedRatio)
+                        - departedBytesByNode.get(server));
     }
 
     void reserveOnServer(int server, long byteCount) {

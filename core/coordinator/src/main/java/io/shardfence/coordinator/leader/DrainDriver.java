@@ -117,9 +117,11 @@ final class DrainDriver extends JobDriver {
         while (start >= 0 && runs.size() < MAX_RUN_COUNT) {
             long byteCount = context.reports().getSizeBound(shard, start);
             int recipient = getAllowedRecipients(context.state(), start, shard).stream()
-                    .filter(allowed ->
-                            canReceive(allowed, byteCount) && runs.stream().noneMatch(run -> run.recipient() == allowed))
-                    .min(Comparator.<Integer, Boolean>comparing(allowed -> !hasRoom(allowed, byteCount, DiskSpace.BALANCE_LIMIT)).thenComparingLong(loads::getMaxLoad))
+                    .filter(allowed -> canReceive(allowed, byteCount)
+                            && runs.stream().noneMatch(run -> run.recipient() == allowed))
+                    .min(Comparator.<Integer, Boolean>comparing(
+                                    allowed -> !hasRoom(allowed, byteCount, DiskSpace.BALANCE_LIMIT))
+                            .thenComparingLong(loads::getMaxLoad))
                     .orElse(-1);
             long length = recipient < 0 ? 0 : (targetLoad - loads.getMaxLoad(recipient)) / chunkLoad;
             if (length <= 0 && !runs.isEmpty()) {
@@ -151,7 +153,8 @@ final class DrainDriver extends JobDriver {
     boolean lacksDiskSpace(int shard) {
         long byteCount = context.estimateByteCount(shard, 1);
         int chunk = Math.max(0, context.state().map.findNextChunk(shard, 0));
-        return getAllowedRecipients(context.state(), chunk, shard).stream().noneMatch(recipient -> hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT));
+        return getAllowedRecipients(context.state(), chunk, shard).stream()
+                .noneMatch(recipient -> hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT));
     }
 
     private boolean canReceive(int recipient, long byteCount) {

@@ -1,9 +1,9 @@
 package io.shardfence.coordinator.leader;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.stream.IntStream;
 
 /** Measures how fast writes change the shards' sizes. Reports of different age differ by less than that. */
@@ -35,20 +35,24 @@ final class GrowthMonitor {
         long totalGrowth = 0;
         long maxGrowth = 0;
         for (int shard = 0; shard < older.byteCounts().size(); shard++) {
-            long growth = context.reports().getReport(shard).getByteCount() - older.byteCounts().getLong(shard);
+            long growth = context.reports().getReport(shard).getByteCount()
+                    - older.byteCounts().getLong(shard);
             totalGrowth += growth;
             if (context.state().getChunkCount(shard) == older.chunkCounts().getInt(shard)) {
                 maxGrowth = Math.max(maxGrowth, Math.abs(growth));
             }
         }
-        return Math.max(maxGrowth, Math.abs(totalGrowth) / Math.max(1, older.byteCounts().size()));
+        return Math.max(
+                maxGrowth,
+                Math.abs(totalGrowth) / Math.max(1, older.byteCounts().size()));
     }
 
     private Sample takeSample() {
         int shardCount = context.state().getTopology().getShardsCount();
         return new Sample(
                 context.getNowMs(),
-                LongArrayList.toList(IntStream.range(0, shardCount).mapToLong(shard -> context.reports().getReport(shard).getByteCount())),
+                LongArrayList.toList(IntStream.range(0, shardCount)
+                        .mapToLong(shard -> context.reports().getReport(shard).getByteCount())),
                 IntArrayList.toList(IntStream.range(0, shardCount).map(context.state()::getChunkCount)));
     }
 }

@@ -1,10 +1,10 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.Outcomes;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.JobPlan;
 import io.shardfence.coordinator.state.JobPlanner;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CopyRate;
@@ -12,7 +12,6 @@ import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.PlanReply;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -151,7 +150,8 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
         long durationMs =
                 bytesPerSecond == 0 ? -1 : (long) Math.ceil(1000.0 * (double) byteCount / (double) bytesPerSecond);
         if (durationMs >= reply.getEstimatedDurationMs()) {
-            reply.setEstimatedDurationMs(durationMs).setEstimateBasis(basis.replace("%s", CapacityCheck.formatBytes(bytesPerSecond) + "/s"));
+            reply.setEstimatedDurationMs(durationMs)
+                    .setEstimateBasis(basis.replace("%s", CapacityCheck.formatBytes(bytesPerSecond) + "/s"));
         }
     }
 }

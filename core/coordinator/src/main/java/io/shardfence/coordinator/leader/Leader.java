@@ -72,9 +72,11 @@ public final class Leader implements StateListener {
                         health,
                         moves,
                         directives,
-                        new BalancerQueries(context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaRepair),
+                        new BalancerQueries(
+                                context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaRepair),
                         jobQueries),
-                jobQueries, loads);
+                jobQueries,
+                loads);
         advanceTask = new DeferredTask(context.env().scheduler(), this::advanceJobsAndBalancer);
     }
 

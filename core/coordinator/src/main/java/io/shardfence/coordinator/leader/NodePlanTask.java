@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.List;
-import java.util.Objects;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -16,7 +14,9 @@ import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +42,13 @@ final class NodePlanTask implements QueryTask {
         before = context.state().getTopology();
         after = before.toBuilder();
         outcome = context.state().membership.planNodeChange(change, after);
-        leavingServers = after.getNodesList().stream().filter(NodeInfo::getLeaving).map(NodeInfo::getId).collect(Collectors.toCollection(LinkedHashSet::new));
+        leavingServers = after.getNodesList().stream()
+                .filter(NodeInfo::getLeaving)
+                .map(NodeInfo::getId)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         Membership.getMembers(after.build(), NodeRole.NODE_ROLE_SERVER).stream()
-                .filter(server -> server == outcome.getNodeId() || context.liveness().isAlive(server))
+                .filter(server ->
+                        server == outcome.getNodeId() || context.liveness().isAlive(server))
                 .forEach(liveServers::add);
         planner = new ReplicaPlanner(context, after.build(), loads.createDiskSpace(), liveServers);
     }
@@ -71,18 +75,24 @@ final class NodePlanTask implements QueryTask {
     }
 
     private void planShard(ShardInfo shard) {
-        if (shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING && (isReplacing || liveServers.containsAll(shard.getTargetReplicasList()))) {
-            (isReplacing ? planner.replaceLostReplica(shard, leavingServers) : planner.rebalanceReplicas(shard)).ifPresent(targets -> {
-                after.setShards(shard.getId(), shard.toBuilder().clearTargetReplicas().addAllTargetReplicas(targets));
-                hasChanged = true;
-            });
+        if (shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING
+                && (isReplacing || liveServers.containsAll(shard.getTargetReplicasList()))) {
+            (isReplacing ? planner.replaceLostReplica(shard, leavingServers) : planner.rebalanceReplicas(shard))
+                    .ifPresent(targets -> {
+                        after.setShards(
+                                shard.getId(),
+                                shard.toBuilder().clearTargetReplicas().addAllTargetReplicas(targets));
+                        hasChanged = true;
+                    });
         }
     }
 
     private NodePlanReply describePlan() {
         NodePlanReply.Builder reply = NodePlanReply.newBuilder();
         Map<Integer, ServerPlan.Builder> servers = new LinkedHashMap<>();
-        after.getNodesList().forEach(node -> servers.put(node.getId(), ServerPlan.newBuilder().setName(node.getName())));
+        after.getNodesList()
+                .forEach(node ->
+                        servers.put(node.getId(), ServerPlan.newBuilder().setName(node.getName())));
         Set<Integer> changedServers = new LinkedHashSet<>();
         for (ShardInfo shard : before.getShardsList()) {
             long byteCount = context.reports().getReport(shard.getId()).getByteCount();
@@ -96,10 +106,12 @@ final class NodePlanTask implements QueryTask {
             }
             for (int node : targets) {
                 ServerPlan.Builder server = Objects.requireNonNull(servers.get(node));
-                server.setPlannedReplicaCount(server.getPlannedReplicaCount() + 1).setPlannedRowBytes(server.getPlannedRowBytes() + byteCount);
+                server.setPlannedReplicaCount(server.getPlannedReplicaCount() + 1)
+                        .setPlannedRowBytes(server.getPlannedRowBytes() + byteCount);
                 if (!shard.getTargetReplicasList().contains(node)) {
                     changedServers.add(node);
-                    reply.setReplicaMoveCount(reply.getReplicaMoveCount() + 1).setEstimatedBytes(reply.getEstimatedBytes() + byteCount);
+                    reply.setReplicaMoveCount(reply.getReplicaMoveCount() + 1)
+                            .setEstimatedBytes(reply.getEstimatedBytes() + byteCount);
                 }
             }
         }

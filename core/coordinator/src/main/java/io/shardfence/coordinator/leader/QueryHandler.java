@@ -42,7 +42,8 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
             case JOBS -> listRecords(request.getJobs(), this::listJobs);
             case PLAN -> () -> jobs.planJob(request.getPlan());
             case NODE_PLAN -> new NodePlanTask(context, loads, request.getNodePlan());
-            case TOP_CHUNKS -> () -> reply.setTopChunks(new ChunkQueries(context).listTopChunks(request.getTopChunks()));
+            case TOP_CHUNKS ->
+                () -> reply.setTopChunks(new ChunkQueries(context).listTopChunks(request.getTopChunks()));
             case HISTORY -> listHistory(request.getHistory());
             case MAP -> () -> reply.setMap(listChunks(request.getMap()));
             case OUTCOME -> () -> findOutcome(request.getOutcome().getId());

@@ -30,20 +30,26 @@ final class ReplicaPlanner {
         if (lost.isEmpty()) {
             return Optional.empty();
         }
-        List<Integer> servers = candidates.servers().stream().filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT)).toList();
+        List<Integer> servers = candidates.servers().stream()
+                .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
+                .toList();
         Optional<List<Integer>> targets = placement.replaceReplica(replicas, lost.orElseThrow(), servers);
         if (targets.isEmpty()) {
-            blockers.add("no live server " + (replicas.containsAll(candidates.servers()) ? "is free for" : "has room for")
-                    + " the replica of shard " + shard.getId() + " on " + context.liveness().getNodeName(lost.orElseThrow()));
+            blockers.add(
+                    "no live server " + (replicas.containsAll(candidates.servers()) ? "is free for" : "has room for")
+                            + " the replica of shard " + shard.getId() + " on "
+                            + context.liveness().getNodeName(lost.orElseThrow()));
         }
         return targets.map(chosen -> reserveRoom(shard, chosen));
     }
 
     Optional<List<Integer>> rebalanceReplicas(ShardInfo shard) {
         List<Integer> replicas = shard.getTargetReplicasList();
-        Optional<List<Integer>> targets = placement.rebalanceReplicas(replicas, candidates, server -> hasRoom(shard, server, DiskSpace.BALANCE_LIMIT));
+        Optional<List<Integer>> targets = placement.rebalanceReplicas(
+                replicas, candidates, server -> hasRoom(shard, server, DiskSpace.BALANCE_LIMIT));
         if (targets.isEmpty() && lackedRoom && placement.canSpread(replicas, candidates)) {
-            blockers.add("shard " + shard.getId() + " has replicas in one zone or on one host, and no server elsewhere has room");
+            blockers.add("shard " + shard.getId()
+                    + " has replicas in one zone or on one host, and no server elsewhere has room");
         }
         return targets.map(chosen -> reserveRoom(shard, chosen));
     }
@@ -62,7 +68,8 @@ final class ReplicaPlanner {
     }
 
     private boolean hasRoom(ShardInfo shard, int server, double limit) {
-        boolean hasRoom = shard.getReplicasList().contains(server) || space.getServerRoom(server, limit) > getByteCount(shard);
+        boolean hasRoom =
+                shard.getReplicasList().contains(server) || space.getServerRoom(server, limit) > getByteCount(shard);
         lackedRoom |= !hasRoom;
         return hasRoom;
     }

@@ -1,7 +1,6 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.CoordinatorProbe;
-import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -42,7 +41,8 @@ final class ReplicaRepair {
     private record Inputs(
             long topologyVersion, Set<Integer> liveServers, Set<Integer> lostServers, List<Integer> ledShards) {}
 
-    private record Plan(Inputs inputs, List<ShardInfo> changes, boolean replacesLost, List<String> blockers, long expiryMs) {}
+    private record Plan(
+            Inputs inputs, List<ShardInfo> changes, boolean replacesLost, List<String> blockers, long expiryMs) {}
 
     ReplicaRepair(LeaderContext context, ShardLoads loads) {
         this.context = context;
@@ -66,7 +66,8 @@ final class ReplicaRepair {
     /** Returns whether the latest plan is of the present topology, and no replica moves or is about to. */
     boolean isSettled() {
         return plan != null
-                && plan.inputs().topologyVersion() == context.state().getTopology().getVersion()
+                && plan.inputs().topologyVersion()
+                        == context.state().getTopology().getVersion()
                 && plan.changes().isEmpty()
                 && countChangingShards() == 0;
     }
@@ -74,11 +75,14 @@ final class ReplicaRepair {
     List<String> describePendingWork() {
         Plan current = getPlan();
         List<String> work = new ArrayList<>();
-        long shardCount = countChangingShards() + current.changes().stream()
-                .filter(shard -> !Topologies.isChangingReplicas(context.state().getTopology().getShards(shard.getId())))
-                .count();
+        long shardCount = countChangingShards()
+                + current.changes().stream()
+                        .filter(shard -> !Topologies.isChangingReplicas(
+                                context.state().getTopology().getShards(shard.getId())))
+                        .count();
         if (shardCount > 0) {
-            work.add(shardCount + (shardCount == 1 ? " shard is moving" : " shards are moving") + " a replica or a leader");
+            work.add(shardCount + (shardCount == 1 ? " shard is moving" : " shards are moving")
+                    + " a replica or a leader");
         }
         if (!DiskSizes.planUpdate(context).isEmpty()) {
             work.add("the sizes of the disks have changed");
@@ -88,7 +92,9 @@ final class ReplicaRepair {
     }
 
     private long countChangingShards() {
-        return context.state().getTopology().getShardsList().stream().filter(Topologies::isChangingReplicas).count();
+        return context.state().getTopology().getShardsList().stream()
+                .filter(Topologies::isChangingReplicas)
+                .count();
     }
 
     private Plan getPlan() {
@@ -102,7 +108,8 @@ final class ReplicaRepair {
     private Plan createPlan(Inputs inputs) {
         Topology topology = context.state().getTopology();
         ReplicaPlanner planner = new ReplicaPlanner(context, topology, loads.createDiskSpace(), inputs.liveServers());
-        List<ShardInfo> shards = inputs.ledShards().stream().map(topology::getShards).toList();
+        List<ShardInfo> shards =
+                inputs.ledShards().stream().map(topology::getShards).toList();
         List<ShardInfo> changes = planEach(shards, shard -> planner.replaceLostReplica(shard, inputs.lostServers()));
         boolean replacesLost = !changes.isEmpty();
         List<ShardInfo> healthy = shards.stream()

@@ -1,13 +1,12 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.wire.ShardInfo;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.OpenMove;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each shard's load: its bytes plus a fixed cost per chunk, less the bytes by which its share exceeds the mean. A copy in flight may or may not commit, so the load is an

@@ -17,18 +17,24 @@ final class ShardWeights {
     /** A server this close to the mean changes no weight, so shards stay equal wherever that is good enough. */
     private static final double TOLERANCE = 1.02;
 
+    /** Where no weights fit, the iteration would empty some shards for almost no gain. */
+    private static final double MIN_WEIGHT = 0.2;
+
     private static final int MAX_ITERATION_COUNT = 200;
 
     private ShardWeights() {}
 
     /** A forming shard has a share, so that the first shards to form do not take it. */
     static boolean sharesLoad(ShardInfo shard) {
-        return shard.getStatus() == ShardStatus.SHARD_STATUS_ACTIVE || shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING;
+        return shard.getStatus() == ShardStatus.SHARD_STATUS_ACTIVE
+                || shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING;
     }
 
     /** Returns the weight of each shard. Those that share the load have a mean of 1, and the others have 1. */
     static double[] computeWeights(Topology topology) {
-        List<ShardInfo> shards = topology.getShardsList().stream().filter(ShardWeights::sharesLoad).toList();
+        List<ShardInfo> shards = topology.getShardsList().stream()
+                .filter(ShardWeights::sharesLoad)
+                .toList();
         Int2IntLinkedOpenHashMap indexByServer = new Int2IntLinkedOpenHashMap();
         int[][] replicas = shards.stream()
                 .map(shard -> shard.getTargetReplicasList().stream()
@@ -36,7 +42,8 @@ final class ShardWeights {
                         .toArray())
                 .toArray(int[][]::new);
         IntToDoubleFunction diskWeights = Topologies.getDiskWeights(topology);
-        double[] disks = indexByServer.keySet().intStream().mapToDouble(diskWeights).toArray();
+        double[] disks =
+                indexByServer.keySet().intStream().mapToDouble(diskWeights).toArray();
         double[] weights = new double[shards.size()];
         Arrays.fill(weights, 1);
         boolean changed = true;
@@ -65,13 +72,14 @@ final class ShardWeights {
             double fullness = errors[server] / disks[server] / meanFullness;
             errors[server] = fullness > TOLERANCE ? fullness / TOLERANCE : Math.min(1, fullness * TOLERANCE);
         }
+        double minWeight = MIN_WEIGHT * Arrays.stream(weights).average().orElse(1);
         for (int shard = 0; shard < weights.length; shard++) {
             double errorSum = 0;
             for (int server : replicas[shard]) {
                 errorSum += errors[server];
             }
             // An arithmetic mean lets one overfull disk outweigh any number of empty ones.
-            weights[shard] *= replicas[shard].length / errorSum;
+            weights[shard] = Math.max(minWeight, weights[shard] * replicas[shard].length / errorSum);
         }
         return Arrays.stream(errors).anyMatch(error -> error != 1);
     }

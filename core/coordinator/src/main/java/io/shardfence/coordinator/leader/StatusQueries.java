@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.ChunkSpace;
@@ -8,6 +7,7 @@ import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MoveSummary;

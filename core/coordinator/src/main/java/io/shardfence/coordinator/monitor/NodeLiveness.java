@@ -2,6 +2,7 @@ package io.shardfence.coordinator.monitor;
 
 import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -96,6 +97,12 @@ public final class NodeLiveness {
         return entry != null && isAlive(entry)
                 ? Objects.requireNonNull(entry.heartbeat)
                 : ServerHeartbeat.getDefaultInstance();
+    }
+
+    /** Returns the node's latest report of its disk however old, or an empty one. */
+    public DiskReport getLatestDisk(int node) {
+        Entry entry = entries.get(node);
+        return entry == null || entry.heartbeat == null ? DiskReport.getDefaultInstance() : entry.heartbeat.getDisk();
     }
 
     public long getSilentMs(int node) {

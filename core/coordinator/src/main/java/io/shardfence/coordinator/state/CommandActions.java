@@ -119,9 +119,7 @@ public final class CommandActions {
             context.traceEffect(effects -> effects.setReplayed(true));
             return new ActionResult(false, replayCommand(command, earlier));
         }
-        Outcome outcome = action.getInvalidIsFinal()
-                ? runUnlessInvalid(command, action)
-                : runCommand(command, action);
+        Outcome outcome = action.getInvalidIsFinal() ? runUnlessInvalid(command, action) : runCommand(command, action);
         if (outcome != null && !isDefinite(outcome)) {
             return new ActionResult(false, createUnrecordedReply(command, outcome));
         }
@@ -200,7 +198,8 @@ public final class CommandActions {
             case REMOVE_RULE ->
                 state.placementRules.removeRule(command.getRemoveRule().getRule());
             case CHANGE_NODE -> state.membership.changeNode(command.getChangeNode());
-            case ADD_SHARDS -> state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
+            case ADD_SHARDS ->
+                state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
             case BEGIN_RESTORE -> state.restores.beginRestore(command);
             case FINISH_RESTORE ->
                 state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);

@@ -1,18 +1,18 @@
 package io.shardfence.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.shardfence.fakes.Commands;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.Specs;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Settings;
-import io.shardfence.protocol.wire.DailyWindows;
-import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.AdminRequest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,8 @@ class CapacityTest {
 
         double meanFullness = 3.0 * 960 * 16 / IntStream.of(diskMibs).sum();
         for (int index = 0; index < diskMibs.length; index++) {
-            assertThat((double) cluster.shards.getStoredBytes(FIRST_SERVER + index) / MIB / diskMibs[index]).isCloseTo(meanFullness, withinPercentage(5));
+            assertThat((double) cluster.shards.getStoredBytes(FIRST_SERVER + index) / MIB / diskMibs[index])
+                    .isCloseTo(meanFullness, withinPercentage(5));
         }
     }
 
@@ -52,25 +53,33 @@ class CapacityTest {
         CoordinatorCluster cluster = createCluster(Specs.createSpec(3, createEvenCounts(5, 100)), 500);
         cluster.releaseInitialHold();
 
-        cluster.runSuccessfully(Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(7, NodeRole.NODE_ROLE_SERVER))));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(7, NodeRole.NODE_ROLE_SERVER))));
         cluster.waitUntil(() -> cluster.shards.getStoredBytes(7) > 0);
         cluster.waitUntilBalanced();
 
         for (int server = FIRST_SERVER; server <= 7; server++) {
             assertThat(cluster.shards.getStoredBytes(server)).isCloseTo(375 * CHUNK_BYTES, withinPercentage(5));
         }
-        long surplusChunkCount = cluster.getChunkCounts().stream().mapToLong(count -> Math.max(0, count - 100)).sum();
+        long surplusChunkCount = cluster.getChunkCounts().stream()
+                .mapToLong(count -> Math.max(0, count - 100))
+                .sum();
         assertThat(cluster.getView().getMovesCommitted()).isLessThanOrEqualTo(surplusChunkCount * 11 / 10);
     }
 
     @Test
     void serverThatFillsUpShedsChunksOutsideTheDailyWindows() {
         // Each server has one replica, so moving a replica evens nothing out.
-        CoordinatorCluster cluster = createCluster(Specs.createSpec(6, 100, 100), 200, 2_000, 2_000, 2_000, 4_000, 4_000, 4_000);
-        cluster.runSuccessfully(Commands.createSettingsUpdate("windows", Settings.newBuilder().setSchedule(DailyWindows.newBuilder().addWindows("01:00-02:00"))));
+        CoordinatorCluster cluster =
+                createCluster(Specs.createSpec(6, 100, 100), 200, 2_000, 2_000, 2_000, 4_000, 4_000, 4_000);
+        cluster.runSuccessfully(Commands.createSettingsUpdate(
+                "windows",
+                Settings.newBuilder().setSchedule(DailyWindows.newBuilder().addWindows("01:00-02:00"))));
         cluster.releaseInitialHold();
-        int donor = cluster.getView().getTopology().getShards(0).getReplicasList().contains(FIRST_SERVER) ? 0 : 1;
-        IntStream.range(100 * donor, 100 * donor + 100).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, 19 * MIB));
+        int donor =
+                cluster.getView().getTopology().getShards(0).getReplicasList().contains(FIRST_SERVER) ? 0 : 1;
+        IntStream.range(100 * donor, 100 * donor + 100)
+                .forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, 19 * MIB));
 
         cluster.scheduler.runFor(5_000);
 
@@ -84,27 +93,43 @@ class CapacityTest {
         cluster.scheduler.runFor(2_000);
 
         assertThat(cluster.getStatus().getBalanced()).isFalse();
-        assertThat(cluster.getStatus().getPendingChunkWorkList()).singleElement().asString().startsWith("server node-4 is 94% full and sheds no chunk");
+        assertThat(cluster.getStatus().getPendingChunkWorkList())
+                .singleElement()
+                .asString()
+                .startsWith("server node-4 is 94% full and sheds no chunk");
     }
 
     @Test
     void jobsThatCannotFitAreRejectedWithTheNumbers() {
-        CoordinatorCluster cluster = createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
+        CoordinatorCluster cluster =
+                createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
         Command reshard = Commands.createReshard("reshard", "0%..50%", 1);
 
-        assertThat(cluster.runRequest(AdminRequest.newBuilder().setPlan(reshard)).getError().getReason()).contains("does not fit");
-        assertThat(cluster.runCommand(reshard).getOutcome().getReason()).contains("would receive about 1600.0 MiB", "has room for 1250.0 MiB");
-        assertThat(cluster.runCommand(Commands.createDrain("drain", 0)).getOutcome().getReason()).contains("shard 0 has about 1600.0 MiB", "room for 1250.0 MiB");
+        assertThat(cluster.runRequest(AdminRequest.newBuilder().setPlan(reshard))
+                        .getError()
+                        .getReason())
+                .contains("does not fit");
+        assertThat(cluster.runCommand(reshard).getOutcome().getReason())
+                .contains("would receive about 1600.0 MiB", "has room for 1250.0 MiB");
+        assertThat(cluster.runCommand(Commands.createDrain("drain", 0))
+                        .getOutcome()
+                        .getReason())
+                .contains("shard 0 has about 1600.0 MiB", "room for 1250.0 MiB");
         cluster.runSuccessfully(Commands.createReshard("smaller", "0%..25%", 1));
-        assertThat(cluster.runCommand(Commands.createReshard("second", "25%..50%", 1)).getOutcome().getReason()).contains("has room for 450.0 MiB");
+        assertThat(cluster.runCommand(Commands.createReshard("second", "25%..50%", 1))
+                        .getOutcome()
+                        .getReason())
+                .contains("has room for 450.0 MiB");
     }
 
     @Test
     void lostReplicaWaitsForAServerWithRoom() {
         CoordinatorCluster cluster = createCluster(Specs.createSpec(4, 100), 100, 4_000, 4_000, 4_000, 1_000);
-        cluster.runSuccessfully(Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
         cluster.scheduler.runFor(3_000);
-        assertThat(cluster.getStatus().getPendingReplicaWorkList()).containsExactly("no live server has room for the replica of shard 0 on node-4");
+        assertThat(cluster.getStatus().getPendingReplicaWorkList())
+                .containsExactly("no live server has room for the replica of shard 0 on node-4");
 
         cluster.shards.diskBytesByServer.put(7, 4_000 * MIB);
 

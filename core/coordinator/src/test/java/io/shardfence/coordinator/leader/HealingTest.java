@@ -1,14 +1,14 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.NodePlanReply;
-import io.shardfence.protocol.wire.AdminRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.Commands;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.Specs;
-import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.NodePlanReply;
 import io.shardfence.protocol.wire.Settings;
 import java.util.List;
 import java.util.Random;
@@ -19,10 +19,14 @@ import org.junit.jupiter.api.Test;
 class HealingTest {
     @Test
     void replicasSpreadOverHostsAgainAfterAHostReturns() {
-        ClusterSpec.Builder spec = Specs.createSpec(6, IntStream.range(0, 12).map(shard -> 1).toArray());
-        spec.getTopologyBuilder().getNodesBuilderList().forEach(node -> node.setHost("host-" + node.getId() % 3).setZone(""));
+        ClusterSpec.Builder spec =
+                Specs.createSpec(6, IntStream.range(0, 12).map(shard -> 1).toArray());
+        spec.getTopologyBuilder()
+                .getNodesBuilderList()
+                .forEach(node -> node.setHost("host-" + node.getId() % 3).setZone(""));
         CoordinatorCluster cluster = new CoordinatorCluster(spec);
-        cluster.runSuccessfully(Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(1_000)));
+        cluster.runSuccessfully(
+                Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(1_000)));
         cluster.shards.deadServers.addAll(List.of(6, 9));
         cluster.waitUntil(() -> countHosts(cluster).allMatch(count -> count == 2));
 
@@ -39,32 +43,40 @@ class HealingTest {
         cluster.waitUntilBalanced();
         cluster.shards.maxConvergedVersion = cluster.getView().getTopology().getVersion();
 
-        cluster.runSuccessfully(Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
 
         assertThat(cluster.getStatus().getBalanced()).isFalse();
         cluster.scheduler.runFor(2_000);
-        assertThat(cluster.getStatus().getPendingReplicaWorkList()).containsExactly("3 shards are moving a replica or a leader");
+        assertThat(cluster.getStatus().getPendingReplicaWorkList())
+                .containsExactly("3 shards are moving a replica or a leader");
     }
 
     @Test
     void dryRunOfARemovalPredictsEachServersReplicas() {
-        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(6, IntStream.range(0, 70).map(shard -> 1).toArray()));
+        CoordinatorCluster cluster = new CoordinatorCluster(
+                Specs.createSpec(6, IntStream.range(0, 70).map(shard -> 1).toArray()));
         cluster.waitUntilBalanced();
         ChangeNodeCommand.Builder removal = ChangeNodeCommand.newBuilder().setRemove("node-4");
 
-        NodePlanReply plan = cluster.runRequest(AdminRequest.newBuilder().setNodePlan(removal)).getNodePlan();
+        NodePlanReply plan = cluster.runRequest(AdminRequest.newBuilder().setNodePlan(removal))
+                .getNodePlan();
         cluster.runSuccessfully(Commands.createNodeChange("remove", removal));
         cluster.waitUntilBalanced();
 
         assertThat(plan.getReplicaMoveCount()).isGreaterThanOrEqualTo(35);
-        assertThat(plan.getServersList()).isNotEmpty().allSatisfy(server -> assertThat(cluster.getView().getTopology().getShardsList())
-                .filteredOn(shard -> shard.getReplicasList().stream().anyMatch(node -> server.getName().equals("node-" + node)))
-                .hasSize(server.getPlannedReplicaCount()));
+        assertThat(plan.getServersList())
+                .isNotEmpty()
+                .allSatisfy(server -> assertThat(cluster.getView().getTopology().getShardsList())
+                        .filteredOn(shard -> shard.getReplicasList().stream()
+                                .anyMatch(node -> server.getName().equals("node-" + node)))
+                        .hasSize(server.getPlannedReplicaCount()));
     }
 
     @Test
     void chunksReturnToTheirRuleAfterAnAbortedDrain() {
-        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(3, 20, 20, 20, 20).setMaxConcurrentMoves(1));
+        CoordinatorCluster cluster =
+                new CoordinatorCluster(Specs.createSpec(3, 20, 20, 20, 20).setMaxConcurrentMoves(1));
         cluster.runSuccessfully(Commands.createReshard("pin", "0%..50%", 0));
         cluster.releaseInitialHold();
         cluster.waitUntilBalanced();
@@ -72,7 +84,10 @@ class HealingTest {
         cluster.waitUntil(() -> cluster.getView().getChunkCount(0) <= 20);
         cluster.runSuccessfully(Commands.createStop("stop"));
         cluster.runSuccessfully(Commands.createAbort("abort", "drain"));
-        assertThat(cluster.getStatus().getPendingChunkWorkList()).singleElement().asString().startsWith("rule pin has chunks on shard");
+        assertThat(cluster.getStatus().getPendingChunkWorkList())
+                .singleElement()
+                .asString()
+                .startsWith("rule pin has chunks on shard");
 
         cluster.runSuccessfully(Commands.createStart("start"));
         cluster.waitUntilBalanced();
@@ -83,15 +98,20 @@ class HealingTest {
     /** Each shard's report is up to a second old, and each chunk's size is an estimate with an error of 6%. */
     @Test
     void importOfEvenlyHashedKeysMovesNothing() {
-        CoordinatorCluster cluster = new CoordinatorCluster(IntStream.range(0, 9).map(shard -> 128).toArray());
+        CoordinatorCluster cluster =
+                new CoordinatorCluster(IntStream.range(0, 9).map(shard -> 128).toArray());
         cluster.releaseInitialHold();
         Random random = new Random(1);
-        double[] errors = IntStream.range(0, 9 * 128).mapToDouble(chunk -> 1 + 0.06 * random.nextGaussian()).toArray();
+        double[] errors = IntStream.range(0, 9 * 128)
+                .mapToDouble(chunk -> 1 + 0.06 * random.nextGaussian())
+                .toArray();
 
         for (int step = 1; step <= 309; step++) {
             long chunkBytes = 20_000L * Math.min(step, 300);
             int firstChunk = 128 * (step % 9);
-            IntStream.range(firstChunk, firstChunk + 128).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, (long) (errors[chunk] * (double) chunkBytes)));
+            IntStream.range(firstChunk, firstChunk + 128)
+                    .forEach(chunk ->
+                            cluster.shards.bytesByChunk.put(chunk, (long) (errors[chunk] * (double) chunkBytes)));
             cluster.scheduler.runFor(100);
         }
         cluster.scheduler.runFor(10_000);
@@ -103,6 +123,9 @@ class HealingTest {
     /** Node n is on host n % 3. */
     private static LongStream countHosts(CoordinatorCluster cluster) {
         return cluster.getView().getTopology().getShardsList().stream()
-                .mapToLong(shard -> shard.getReplicasList().stream().map(node -> node % 3).distinct().count());
+                .mapToLong(shard -> shard.getReplicasList().stream()
+                        .map(node -> node % 3)
+                        .distinct()
+                        .count());
     }
 }

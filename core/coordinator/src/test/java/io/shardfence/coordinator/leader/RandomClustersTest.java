@@ -2,22 +2,23 @@ package io.shardfence.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.fakes.Commands;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.Specs;
-import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
-import io.shardfence.protocol.wire.Settings;
-import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Mixed disks, hosts, zones and chunk sizes, with a rule, a lost server and a new one. More seeds: -Dshardfence.placement.seeds=N. */
@@ -29,34 +30,48 @@ class RandomClustersTest {
 
     @Test
     void everyClusterSettlesWithoutAFullDiskOrAViolatedConstraint() {
+        List<String> failures = new ArrayList<>();
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             try {
                 runCluster(new Random(seed * 0x9E3779B97F4A7C15L));
             } catch (AssertionError e) {
-                throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+                failures.add("seed " + seed + ": " + e.getMessage());
             }
         }
+        assertThat(failures).isEmpty();
     }
 
     private static void runCluster(Random random) {
         int serverCount = random.nextInt(4, 11);
-        int[] chunkCounts = IntStream.range(0, random.nextInt(2, 13)).map(shard -> shard > 0 && random.nextInt(4) == 0 ? 0 : random.nextInt(20, 80)).toArray();
-        ClusterSpec.Builder spec = Specs.createSpec(serverCount, chunkCounts).setMaxConcurrentMoves(random.nextInt(4, 64));
+        int[] chunkCounts = IntStream.range(0, random.nextInt(2, 13))
+                .map(shard -> shard > 0 && random.nextInt(4) == 0 ? 0 : random.nextInt(20, 80))
+                .toArray();
+        ClusterSpec.Builder spec =
+                Specs.createSpec(serverCount, chunkCounts).setMaxConcurrentMoves(random.nextInt(4, 64));
         int hostCount = random.nextInt(2, serverCount + 1);
         int zoneCount = random.nextInt(1, Math.min(4, hostCount) + 1);
-        spec.getTopologyBuilder().getNodesBuilderList().forEach(node -> node.setHost("host-" + node.getId() % hostCount).setZone("zone-" + node.getId() % hostCount % zoneCount));
+        spec.getTopologyBuilder()
+                .getNodesBuilderList()
+                .forEach(node -> node.setHost("host-" + node.getId() % hostCount)
+                        .setZone("zone-" + node.getId() % hostCount % zoneCount));
         CoordinatorCluster cluster = new CoordinatorCluster(spec);
         for (int chunk = 0; chunk < IntStream.of(chunkCounts).sum(); chunk++) {
-            cluster.shards.bytesByChunk.put(chunk, random.nextLong(8 << 20, random.nextInt(20) == 0 ? 64 << 20 : 16 << 20));
+            cluster.shards.bytesByChunk.put(
+                    chunk, random.nextLong(8 << 20, random.nextInt(20) == 0 ? 64 << 20 : 16 << 20));
         }
         cluster.scheduler.runFor(2_000);
-        long meanBytes = IntStream.range(0, serverCount).mapToLong(index -> cluster.shards.getStoredBytes(FIRST_SERVER + index)).sum() / serverCount;
+        long meanBytes = IntStream.range(0, serverCount)
+                        .mapToLong(index -> cluster.shards.getStoredBytes(FIRST_SERVER + index))
+                        .sum()
+                / serverCount;
         for (int server = FIRST_SERVER; server <= FIRST_SERVER + serverCount; server++) {
             long diskBytes = (long) ((double) meanBytes * random.nextDouble(0.3, 4));
-            cluster.shards.diskBytesByServer.put(server, Math.max(diskBytes, cluster.shards.getStoredBytes(server) * 100 / 94));
+            cluster.shards.diskBytesByServer.put(
+                    server, Math.max(diskBytes, cluster.shards.getStoredBytes(server) * 100 / 94));
         }
         cluster.scheduler.runFor(1_000);
-        cluster.runSuccessfully(Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(1_000)));
+        cluster.runSuccessfully(
+                Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(1_000)));
         cluster.releaseInitialHold();
         if (random.nextInt(3) == 0) {
             cluster.runCommand(Commands.createReshard("pin", "10%..30%", 0, chunkCounts.length - 1));
@@ -67,7 +82,12 @@ class RandomClustersTest {
             cluster.shards.deadServers.add(FIRST_SERVER + random.nextInt(serverCount));
         }
         if (random.nextBoolean()) {
-            cluster.runSuccessfully(Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER).toBuilder().setHost("new").setZone("zone-0"))));
+            cluster.runSuccessfully(Commands.createNodeChange(
+                    "add",
+                    ChangeNodeCommand.newBuilder()
+                            .setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER).toBuilder()
+                                    .setHost("new")
+                                    .setZone("zone-0"))));
         }
         cluster.stepDown();
         waitUntilSettled(cluster);
@@ -79,16 +99,24 @@ class RandomClustersTest {
         long version = -1;
         for (long changedMs = cluster.scheduler.getNowMs(); cluster.scheduler.getNowMs() - changedMs < QUIET_MS; ) {
             cluster.scheduler.runFor(100);
-            long latestVersion = cluster.getView().getMapVersion() + cluster.getView().getTopology().getVersion();
+            long latestVersion = cluster.getView().getMapVersion()
+                    + cluster.getView().getTopology().getVersion();
             changedMs = latestVersion == version ? changedMs : cluster.scheduler.getNowMs();
             version = latestVersion;
             assertThat(changedMs).as("the time of the latest change").isLessThan(deadlineMs);
-            cluster.shards.diskBytesByServer.forEach((server, diskBytes) -> assertThat(cluster.shards.getStoredBytes(server)).as("the bytes on server %d", server).isLessThan(diskBytes));
+            cluster.shards.diskBytesByServer.forEach(
+                    (server, diskBytes) -> assertThat(cluster.shards.getStoredBytes(server))
+                            .as("the bytes on server %d", server)
+                            .isLessThan(diskBytes));
         }
         StatusReply status = cluster.getStatus();
-        List<String> work = Stream.concat(status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream()).toList();
+        List<String> work = Stream.concat(
+                        status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())
+                .toList();
         assertThat(work).allMatch(text -> text.contains("room") || text.contains("is free for"));
-        assertThat(status.getBalanced() || !work.isEmpty() || status.getUnavailableShardCount() > 0).as("%s", status).isTrue();
+        assertThat(status.getBalanced() || !work.isEmpty() || status.getUnavailableShardCount() > 0)
+                .as("%s", status)
+                .isTrue();
         assertThat(status.getActiveJobsList()).isEmpty();
         if (status.getBalanced()) {
             assertSpreadOverZones(cluster);
@@ -101,6 +129,11 @@ class RandomClustersTest {
                 .filter(node -> node.getId() >= FIRST_SERVER && !cluster.shards.deadServers.contains(node.getId()))
                 .collect(Collectors.toMap(NodeInfo::getId, NodeInfo::getZone));
         long expectedCount = Math.min(3, zones.values().stream().distinct().count());
-        assertThat(topology.getShardsList()).allMatch(shard -> shard.getReplicasList().stream().map(zones::get).distinct().count() == expectedCount);
+        assertThat(topology.getShardsList())
+                .allMatch(shard -> shard.getReplicasList().stream()
+                                .map(zones::get)
+                                .distinct()
+                                .count()
+                        == expectedCount);
     }
 }

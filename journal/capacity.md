@@ -1,0 +1,46 @@
+# Placement by disks
+
+**Problem.** The balancer evened out shards and knew no machine. It filled a nearly full disk until its server exited, left 8 of 12 shards with two
+replicas on one host, left half of a pinned range outside its rule, and made 1,129 moves during an import of evenly hashed keys. It called all of that balanced.
+
+## Equal fullness
+
+| Option | Verdict |
+|---|---|
+| Move replicas by bytes, from the fullest server to the emptiest | Too coarse with three replicas a server, and it would fight the chunk balancer, which changes those bytes. Not built. |
+| Move chunks by the fullness of their servers | Each move changes six servers, and reports lag. No simple sum falls with each move, so nothing rules out oscillation. Not built. |
+| Replica counts in proportion to the disks, then a weight for each shard from the topology alone | Chosen. Neither step depends on where the chunks are, so each keeps its own falling sum. |
+
+The weights come from iterative proportional fitting, with a dead band of 2% so that equal shards stay equal where they can. They apply to bytes
+and not to the fixed cost of a chunk, so a cluster of empty chunks moves nothing for them. Disk sizes are in the topology, and are recorded anew only at a drift of 10%,
+so a new leader computes the same weights, and a cluster of equal disks records none.
+
+With 1,000 servers, 1,000 shards and disks of sizes 1, 2 and 3 (the planning code alone, one seed), 93% of the servers ended within 5% of the mean
+fullness and all within 14%. With one shard for each server there are too few weights to do better. Before the replicas had moved, some weights fell to 0,
+hence the floor of a fifth. On a machine with a load average of 80, once compiled, the weights took 8 ms, a plan of 64 replica moves 11 to 25 ms, and a plan in which no server
+has room 45 ms; the first run took 70 to 110 ms each. A stop can wait that long. Planning in steps would remove it.
+
+## Limits of fullness
+
+Weights are a preference; 85%, 90% and 95% are guards on the reported disk. The gap between taking (85%) and shedding (90%) keeps the two from alternating.
+
+Bytes on their way are the shards' reported bytes and incoming copies, less the rows in the server's own heartbeat. That one difference covers new replicas, lagging
+ones and the heartbeat's age. The first version ignored its negative side: moves that ended between two heartbeats left no trace, and a server that had to shed 100 MiB shed 1,140.
+
+A job's refusal depends on reports, which only the leader has. The leader puts its verdict in the log entry, so that replicas agree and a retry gets the same outcome.
+
+## Noise
+
+| Rule | Moves in an import into 9 shards of 128 chunks, with sizes off by 6% and reports up to a second apart |
+|---|---|
+| Begin at 5%, and ignore differences below the mean shard's growth in 4 s | 307 |
+| The same, or the growth of any one shard that moved no chunk, if that is larger | 0 |
+
+The wrong guess was that shards grow alike. At the start one shard reports before the others, and the mean grows by a ninth of that.
+
+## Random clusters
+
+`RandomClustersTest` draws disks, hosts, zones, chunk sizes, a rule, a lost server and a new one, against real coordinators and fake shards. Each cluster must stop changing,
+never fill a disk, and be balanced and spread over its zones or name what blocks it. It does not check the 5%.
+
+Seed 426 overfilled a server that was down: its disk counted as unknown, and so as unlimited. A silent server now counts as it last reported, and seeds 1 to 2,000 pass.
