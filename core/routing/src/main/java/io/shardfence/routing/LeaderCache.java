@@ -17,9 +17,9 @@ final class LeaderCache {
         this.health = health;
     }
 
-    /** Returns the node to send to, or {@link #NO_NODE} while the topology lacks {@code shard}. */
+    /** Returns the node to send to, or {@link #NO_NODE} while the topology names no replica of {@code shard}. */
     int getLeader(int shard) {
-        if (!topology.hasShard(shard)) {
+        if (!topology.hasShard(shard) || topology.getTopology().getShards(shard).getReplicasCount() == 0) {
             topology.requestRefresh();
             return NO_NODE;
         }

@@ -131,6 +131,22 @@ class RoutingTest {
         assertThat(cluster.takeOperation().node()).isEqualTo(10);
     }
 
+    /** A cluster file lists no replica of a shard once all of its first servers have been replaced. */
+    @Test
+    void shardWithoutAKnownReplicaRefreshesTheTopology() {
+        cluster.client.setTopology(ScriptedCluster.createTopology(2, List.of(List.of(), List.of(7))));
+        cluster.writeKey("key");
+        cluster.scheduler.runFor(1);
+        Sent<AdminRequest> request = cluster.adminRequests.stream()
+                .filter(sent -> sent.message().hasTopology())
+                .findFirst()
+                .orElseThrow();
+        Topology replaced = ScriptedCluster.createTopology(3, List.of(List.of(10), List.of(7)));
+        cluster.sendAdminReply(request, AdminReply.newBuilder().setTopology(replaced));
+
+        assertThat(cluster.takeOperation().node()).isEqualTo(10);
+    }
+
     @Test
     void disconnectRetriesAtOnceAndHintsToTheDeadLeaderAreIgnored() {
         cluster.writeKey("key");
