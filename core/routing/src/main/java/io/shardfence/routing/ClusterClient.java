@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Endpoint;
@@ -42,6 +43,11 @@ public final class ClusterClient implements Endpoint {
         LeaderCache leaders = new LeaderCache(topology, health);
         operations = new DataOperations(env, routes, leaders, health, restoreToken);
         queries = new ShardQueries(env, routes, leaders, health, restoreToken);
+    }
+
+    /** {@code listener} receives the milliseconds that each successful write took. */
+    public void setWriteLatencyListener(LongConsumer listener) {
+        operations.setWriteLatencyListener(listener);
     }
 
     public Topology getTopology() {

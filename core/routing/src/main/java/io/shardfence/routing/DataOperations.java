@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
@@ -57,6 +58,7 @@ final class DataOperations {
     private final Long2ObjectLinkedOpenHashMap<PendingOperation> pending = new Long2ObjectLinkedOpenHashMap<>();
 
     private long nextSequence = 1;
+    private LongConsumer writeLatencyListener = latencyMs -> {};
     private long pendingBytes;
     private boolean sweepScheduled;
 
@@ -101,6 +103,10 @@ final class DataOperations {
             env.scheduler().defer(() -> callback.accept(SHED_RESULT));
         }
         return () -> cancelOperation(operation);
+    }
+
+    void setWriteLatencyListener(LongConsumer listener) {
+        writeLatencyListener = listener;
     }
 
     void onReply(int peer, DataReply reply) {
@@ -259,6 +265,9 @@ final class DataOperations {
             if (!current) {
                 env.tracer().hitProbe(ClientProbe.RESULT_OF_EARLIER_ATTEMPT_ACCEPTED);
             }
+            if (operation.isWrite()) {
+ writeLatencyListener.accept(nowMs - operation.arrivalMs);
+}
             Status status = code == ResultCode.RESULT_CODE_OK ? Status.OK : Status.NO_MATCH;
             finishOperation(operation, new DataResult(status, result.getValue(), ""));
         } else if (current) {

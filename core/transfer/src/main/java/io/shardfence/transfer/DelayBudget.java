@@ -1,8 +1,10 @@
 package io.shardfence.transfer;
 
+import java.util.List;
+
 /**
- * The delay that a node's background work may add to users' latency. It is the least that any of these allows: the node's
- * own users, the leaders of its groups, and the sources of its transfers.
+ * The delay that a node's background work may add to users' latency. It follows from the node's own writes. A node without
+ * any adopts the budget of its groups' leaders or its transfers' sources, or else derives one from its reads.
  */
 final class DelayBudget {
     /** Stands for no budget, where no users are affected. */
@@ -15,7 +17,9 @@ final class DelayBudget {
 
     private static final long REPORT_LIFETIME_MS = 2_000;
 
-    private final LatencyMonitor writes;
+    /** The longer path first. */
+    private final List<LatencyMonitor> writeMonitors;
+
     private final LatencyMonitor reads;
     private final RecentMinimum leaderBudgetsMs = new RecentMinimum(REPORT_LIFETIME_MS);
     private final RecentMinimum sourceBudgetsMs = new RecentMinimum(REPORT_LIFETIME_MS);
@@ -23,8 +27,8 @@ final class DelayBudget {
     private int groupMs = NONE;
     private int totalMs = NONE;
 
-    DelayBudget(LatencyMonitor writes, LatencyMonitor reads) {
-        this.writes = writes;
+    DelayBudget(List<LatencyMonitor> writeMonitors, LatencyMonitor reads) {
+        this.writeMonitors = writeMonitors;
         this.reads = reads;
     }
 
@@ -34,7 +38,7 @@ final class DelayBudget {
 
     /** Returns whether this node has users whose latency without background work is still unknown. */
     boolean lacksBaseline(long nowMs) {
-        return ownMs == NONE && (writes.isActive(nowMs) || reads.isActive(nowMs));
+        return ownMs == NONE && (reads.isActive(nowMs) || writeMonitors.stream().anyMatch(writes -> writes.isActive(nowMs)));
     }
 
     int getMs() {
@@ -63,19 +67,29 @@ final class DelayBudget {
         }
     }
 
-    /** Writes take precedence, because a cached read's latency at the server is a small part of what its user sees. */
+    /** Reads come last, because a cached read's latency at the server is a small part of what its user sees. */
     void update(long nowMs) {
-        LatencyMonitor monitor = writes.hasCurrentBaseline(nowMs) ? writes : reads;
-        long budgetMs = monitor.hasCurrentBaseline(nowMs)
-                ? Math.max(MIN_MS, (long) (FRACTION * monitor.baseline.getP99Ms()))
-                : RecentMinimum.NONE;
-        ownMs = toBudget(budgetMs);
-        budgetMs = Math.min(budgetMs, leaderBudgetsMs.getMinimum(nowMs));
-        groupMs = toBudget(budgetMs);
-        totalMs = toBudget(Math.min(budgetMs, sourceBudgetsMs.getMinimum(nowMs)));
+        int writeMs = NONE;
+        for (LatencyMonitor writes : writeMonitors) {
+            writeMs = selectFirst(writeMs, deriveBudgetMs(writes, nowMs));
+        }
+        int readMs = deriveBudgetMs(reads, nowMs);
+        int leaderMs = getReportedMs(leaderBudgetsMs, nowMs);
+        ownMs = selectFirst(writeMs, readMs);
+        groupMs = selectFirst(writeMs, selectFirst(leaderMs, readMs));
+        totalMs = selectFirst(groupMs, getReportedMs(sourceBudgetsMs, nowMs));
     }
 
-    private static int toBudget(long minimumMs) {
+    private static int deriveBudgetMs(LatencyMonitor monitor, long nowMs) {
+        return monitor.hasCurrentBaseline(nowMs) ? Math.max(MIN_MS, (int) (FRACTION * monitor.baseline.getP99Ms())) : NONE;
+    }
+
+    private static int getReportedMs(RecentMinimum budgetsMs, long nowMs) {
+        long minimumMs = budgetsMs.getMinimum(nowMs);
         return minimumMs == RecentMinimum.NONE ? NONE : (int) minimumMs;
+    }
+
+    private static int selectFirst(int preferredMs, int otherMs) {
+        return preferredMs == NONE ? otherMs : preferredMs;
     }
 }

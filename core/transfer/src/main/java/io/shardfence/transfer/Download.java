@@ -47,6 +47,7 @@ final class Download {
 
     private @Nullable PieceBuffer buffer;
     private Phase phase = Phase.NEW;
+    private boolean urgent;
     private long appendedByteCount;
     private long lastWatchMs;
     private long lastRequestMs = Long.MIN_VALUE;
@@ -85,6 +86,10 @@ final class Download {
         if (phase == Phase.RECEIVING) {
             sendWatches();
         }
+    }
+
+    void setUrgent() {
+        urgent = true;
     }
 
     long getReceivedByteCount() {
@@ -135,7 +140,11 @@ final class Download {
                 .setOffset(offset)
                 .setByteCount((int) Math.min(availableBytes, Math.min(maxBytes, window.getPieceBytes())))
                 .setSendTimeMs(context.getNowMs())
+.setUrgent(urgent)
                 .build();
+        if (urgent) {
+ context.pacer().recordUrgentWork();
+}
         if (buffer == null) {
             buffer = new PieceBuffer(window);
         }

@@ -38,6 +38,11 @@ public final class Fetch {
         download.setSources(sources);
     }
 
+    /** Raises the minimum rate here and at the source, for a file that restores a replica. The operator's limit stays. */
+    public void setUrgent() {
+        download.setUrgent();
+    }
+
     public long getReceivedByteCount() {
         return download.getReceivedByteCount();
     }

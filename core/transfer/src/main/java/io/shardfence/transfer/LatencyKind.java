@@ -2,6 +2,11 @@ package io.shardfence.transfer;
 
 /** The latencies that background work must not raise. */
 public enum LatencyKind {
+    /**
+     * A write through this node's router, which is nearly what its user sees. It sets the delay budget, but never cuts the
+     * rate, because any server of the cluster may have delayed it.
+     */
+    ROUTED_WRITE,
     /** From a write's arrival at its leader until the reply. */
     WRITE,
     /** From a read's arrival at its leader until the reply. */

@@ -44,6 +44,7 @@ public final class Pacer {
     private long lastDecreaseMs = Long.MIN_VALUE;
     private long pauseStartMs = Long.MIN_VALUE;
     private long pauseEndMs = Long.MIN_VALUE;
+    private long urgentUntilMs = Long.MIN_VALUE;
     private long decreaseCount;
 
     /** What bounds the rate now. */
@@ -61,7 +62,7 @@ public final class Pacer {
         for (LatencyKind kind : LatencyKind.values()) {
             monitors.put(kind, new LatencyMonitor());
         }
-        budget = new DelayBudget(getMonitor(LatencyKind.WRITE), getMonitor(LatencyKind.READ));
+        budget = new DelayBudget(List.of(getMonitor(LatencyKind.ROUTED_WRITE), getMonitor(LatencyKind.WRITE)), getMonitor(LatencyKind.READ));
     }
 
     public void start() {
@@ -101,8 +102,8 @@ public final class Pacer {
     }
 
     /**
-     * {@code listener} receives the rate for the state store, which adds what its own deadlines need. It is Long.MAX_VALUE
-     * without users, and 0 while there is no other background work, because then no cut would follow a rise in latency.
+     * {@code listener} receives the rate for the state store, which adds what its own deadlines need: Long.MAX_VALUE
+     * without users, and otherwise 0, because compacting sooner would only take their delay budget from the transfers.
      */
     public void setRateListener(LongConsumer listener) {
         rateListener = listener;
@@ -119,7 +120,8 @@ public final class Pacer {
         if (unaffected || (afterDecrease && controller.isAtMinimum())) {
             monitor.baseline.addSample(latencyMs, nowMs);
         }
-        monitor.addSample(latencyMs, !unaffected && afterDecrease && budget.exists(), budget.getMs(), nowMs);
+        boolean attributable = !unaffected && afterDecrease && budget.exists() && kind != LatencyKind.ROUTED_WRITE;
+        monitor.addSample(latencyMs, attributable, budget.getMs(), nowMs);
     }
 
     /** Returns the bytes per second that {@code direction} may use outside a pause, or Long.MAX_VALUE if unlimited. */
@@ -148,6 +150,11 @@ public final class Pacer {
     /** Returns the delay that this node's background work may add to users' latency, or 0 if it affects no users. */
     public int getDelayBudgetMs() {
         return budget.getMs();
+    }
+
+    /** Raises the minimum rate for a moment. */
+    void recordUrgentWork() {
+        urgentUntilMs = scheduler.getNowMs() + IDLE_DELAY_MS;
     }
 
     /** A requested piece is sent even in a pause. Its requester pauses too, and held pieces would leave in one burst. */
@@ -228,8 +235,7 @@ public final class Pacer {
     private void applyRate() {
         boolean paused = scheduler.getNowMs() < pauseEndMs;
         queues.forEach((direction, queue) -> queue.setRate(computeRate(direction), paused));
-        boolean controlled = !budget.exists() || scheduler.getNowMs() < busyUntilMs;
-        rateListener.accept(controlled ? getRate(Direction.LOCAL) : 0);
+        rateListener.accept(budget.exists() ? 0 : Long.MAX_VALUE);
     }
 
     private double computeRate(Direction direction) {
@@ -244,7 +250,8 @@ public final class Pacer {
         if (scheduler.getNowMs() < suspendedUntilMs) {
             return Double.POSITIVE_INFINITY;
         }
-        return budget.exists() ? controller.getRate() : Double.POSITIVE_INFINITY;
+        double rate = scheduler.getNowMs() < urgentUntilMs ? controller.getUrgentRate() : controller.getRate();
+        return budget.exists() ? rate : Double.POSITIVE_INFINITY;
     }
 
     private GrantQueue getQueue(Direction direction) {

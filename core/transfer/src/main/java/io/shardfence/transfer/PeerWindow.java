@@ -22,6 +22,7 @@ final class PeerWindow {
     private static final double MAX_TARGET_DELAY_MS = 20;
 
     private static final double TARGET_BUDGET_FRACTION = 0.75;
+    private static final double CAPACITY_FRACTION = 1;
     private static final double SPACING_GAIN = 1.1;
     private static final double MAX_BURST_MS = 2;
     private static final double IN_USE_FRACTION = 0.8;
@@ -36,6 +37,7 @@ final class PeerWindow {
     long inFlightBytes;
 
     private final RecentMinimum recentDelaysMs = new RecentMinimum(BASE_DELAY_PERIOD_MS);
+    private final PeakThroughput capacity = new PeakThroughput();
     private long baseDelayMs;
     private double windowBytes = MIN_WINDOW_BYTES;
     private double targetDelayMs = MAX_TARGET_DELAY_MS;
@@ -102,16 +104,17 @@ final class PeerWindow {
                 ? MAX_TARGET_DELAY_MS
                 : Math.min(MAX_TARGET_DELAY_MS, TARGET_BUDGET_FRACTION * delayBudgetMs);
         double allowedDelayMs = baseDelayMs + targetDelayMs;
-        if (slowStart && roundWasUsed && delayMs + piece.getHoldTimeMs() <= allowedDelayMs) {
+        if (slowStart && roundWasUsed && Math.max(delayMs, piece.getHoldTimeMs()) <= allowedDelayMs) {
             windowBytes += piece.getData().size();
         }
+        capacity.addBytes(piece.getData().size(), baseDelayMs, nowMs);
         if (sendTimeMs < roundStartMs) {
             return;
         }
         roundMinDelayMs = Math.min(roundMinDelayMs, delayMs);
         roundMinHoldMs = Math.min(roundMinHoldMs, piece.getHoldTimeMs());
         if (++roundSampleCount >= ROUND_SAMPLE_COUNT) {
-            resizeWindow(allowedDelayMs);
+            resizeWindow(allowedDelayMs, capacity.getBytesPerMs(nowMs));
             roundStartMs = nowMs;
             roundSampleCount = 0;
             roundMinDelayMs = Long.MAX_VALUE;
@@ -125,7 +128,7 @@ final class PeerWindow {
     }
 
     /** Moves the window halfway to the size at which the same throughput would see {@code allowedDelayMs}. */
-    private void resizeWindow(double allowedDelayMs) {
+    private void resizeWindow(double allowedDelayMs, long capacityBytesPerMs) {
         double factor = Math.sqrt((allowedDelayMs + 1) / (double) (roundMinDelayMs + 1));
         slowStart &= factor >= 1;
         if (roundMinHoldMs > MIN_TIMEOUT_MS) {
@@ -135,6 +138,8 @@ final class PeerWindow {
         } else if (slowStart || roundMinHoldMs > allowedDelayMs) {
             factor = Math.min(factor, 1);
         }
-        windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes * Math.max(0.5, Math.min(2, factor)));
+        // Delay at a window that the link is known to carry in time is not a queue: busy machines delay threads as long.
+        double minBytes = Math.max(MIN_WINDOW_BYTES, CAPACITY_FRACTION * capacityBytesPerMs * allowedDelayMs);
+        windowBytes = Math.max(minBytes, windowBytes * Math.max(0.5, Math.min(2, factor)));
     }
 }

@@ -5,10 +5,11 @@ package io.shardfence.transfer;
  * was too high, stays near that for a while, and then grows ever faster, as in TCP CUBIC.
  */
 final class RateController {
-    private static final double MIN_RATE = 256 << 10;
     private static final double INITIAL_RATE = 16 << 20;
-    /** The rate stays above this fraction of the highest throughput seen, so that every job ends. */
-    private static final double MIN_FRACTION_OF_PEAK = 1.0 / 16;
+    /** The rate stays above this fraction of the capacity, so that every job ends. */
+    private static final double MIN_FRACTION = 1.0 / 16;
+    /** The same while a replica is rebuilt, because its group may be one failure from losing its quorum. */
+    private static final double MIN_URGENT_FRACTION = 1.0 / 4;
 
     private static final double DECREASE_FACTOR = 0.75;
     /** Lowers the plateau for a cut that follows another, which may only be due to the backlog of the earlier rate. */
@@ -35,6 +36,10 @@ final class RateController {
         return rate;
     }
 
+    double getUrgentRate() {
+        return Math.max(rate, Math.max(INITIAL_RATE, MIN_URGENT_FRACTION * peakThroughput));
+    }
+
     /** Returns the bytes per second of which the hardware is known to be capable. */
     double estimateCapacity() {
         return Math.max(INITIAL_RATE, peakThroughput);
@@ -52,7 +57,9 @@ final class RateController {
     }
 
     void decreaseRate() {
-        rate = Math.max(getMinRate(), DECREASE_FACTOR * Math.min(rate, throughput));
+        // When work has only begun, the throughput says nothing about the hardware.
+        double usedRate = Math.max(rate / MAX_HEADROOM, Math.min(rate, throughput));
+        rate = Math.max(getMinRate(), DECREASE_FACTOR * usedRate);
         plateauRate = decreasing ? REPEATED_DECREASE_FACTOR * plateauRate : rate;
         decreasing = true;
         growthPerTick = 0;
@@ -75,6 +82,6 @@ final class RateController {
     }
 
     private double getMinRate() {
-        return Math.max(MIN_RATE, MIN_FRACTION_OF_PEAK * peakThroughput);
+        return MIN_FRACTION * estimateCapacity();
     }
 }

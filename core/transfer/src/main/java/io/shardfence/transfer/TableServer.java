@@ -61,6 +61,9 @@ final class TableServer {
         if (checkReadable(pending)
                 && pendingKeys.size() < MAX_PENDING_REQUEST_COUNT
                 && pendingKeys.add(pending.getKey())) {
+            if (request.getUrgent()) {
+ context.pacer().recordUrgentWork();
+}
             queue.add(pending);
             requestGrant();
         }

@@ -78,15 +78,24 @@ class PacerTest {
     }
 
     @Test
-    void storeGetsTheRateOnlyWhileItIsUnderControl() {
+    void storeIsUnpacedOnlyWithoutUsers() {
         assertThat(storeRate).isEqualTo(Long.MAX_VALUE);
         recordWrites(() -> 10);
         scheduler.runFor(3_000);
-        assertThat(storeRate).isZero();
 
+        assertThat(storeRate).isZero();
+    }
+
+    @Test
+    void routedWritesSetTheBudgetButDoNotCutTheRate() {
+        recordWrites(() -> 10);
+        scheduler.repeat(1, () -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, scheduler.getNowMs() < 5_000 ? 20 : 90));
+        scheduler.runFor(4_500);
         acquireForever();
-        scheduler.runFor(200);
-        assertThat(storeRate).isEqualTo(pacer.getRate(Direction.LOCAL)).isBetween(MIB, 1_000 * MIB);
+        scheduler.runFor(3_000);
+
+        assertThat(pacer.getDelayBudgetMs()).isEqualTo(9);
+        assertThat(pacer.getDecreaseCount()).isZero();
     }
 
     @Test

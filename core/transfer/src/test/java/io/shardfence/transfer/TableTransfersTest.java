@@ -1,5 +1,6 @@
 package io.shardfence.transfer;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.shardfence.transfer.TransferCluster.LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -245,6 +246,27 @@ class TableTransfersTest {
         assertThat(donor.transfers.getSentByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
         assertThat(results).allMatch(result -> result.await() == Outcome.FETCHED);
         assertThat(donor.transfers.getSentByteCount()).isEqualTo(2L * FILE_BYTES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void urgentFetchKeepsItsRateWhileLatencyRisesAtBothEnds(boolean urgent) {
+        cluster.network.setDefaultProfile(LinkProfile.LAN);
+        for (Node node : List.of(donor, first)) {
+            cluster.scheduler.repeat(
+                    1,
+                    () -> node.pacer.recordLatency(
+                            LatencyKind.WRITE, 10 + Math.max(0, cluster.scheduler.getNowMs() - 4_500) / 10));
+        }
+        cluster.scheduler.runFor(4_500);
+        Result result = first.fetch(donor.files.addFile(cluster.createBytes(8 * FILE_BYTES)), null, donor);
+        if (urgent) {
+            result.fetch.setUrgent();
+        }
+        cluster.scheduler.runFor(2_500);
+
+        assertThat(first.pacer.getDecreaseCount()).isPositive();
+        assertThat(result.outcome).isEqualTo(urgent ? Outcome.FETCHED : Outcome.PENDING);
     }
 
     private void assertFetched(Node node, Result result) {

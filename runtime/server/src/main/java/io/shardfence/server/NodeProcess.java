@@ -1,5 +1,7 @@
 package io.shardfence.server;
 
+import io.shardfence.transfer.LatencyKind;
+import io.shardfence.transfer.Pacer;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -136,6 +138,8 @@ public final class NodeProcess {
             ServerNode server = new ServerNode(
                     env, logStore, stateStore, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
             server.setTopologyListener(client::setTopology);
+            Pacer pacer = server.getRaftHost().getPacer();
+            client.setWriteLatencyListener(latencyMs -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, latencyMs));
             runtime.addEndpoint(server);
             server.start();
             return new NodeContext(
