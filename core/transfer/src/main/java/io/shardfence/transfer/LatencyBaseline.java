@@ -58,7 +58,7 @@ final class LatencyBaseline {
             periodP99sMs.remove();
         }
         periodP99sMs.add(computePeriodP99Ms());
-        p99Ms = periodP99sMs.stream().sorted().toList().get(periodP99sMs.size() / 2);
+        p99Ms = periodP99sMs.stream().sorted().toList().get((periodP99sMs.size() - 1) / 2);
         double slowCount =
                 Arrays.stream(histogram).skip(p99Ms + delayBudgetMs + 1L).sum();
         slowFraction += (Math.min(MAX_PERIOD_SLOW_FRACTION, slowCount / sampleCount) - slowFraction)

@@ -20,7 +20,7 @@ public final class Pacer {
     static final long PAUSE_MS = 200;
 
     /** The queues need this long to empty after a pause begins or the rate is cut. */
-    private static final long DRAIN_MS = 30;
+    private static final long DRAIN_MS = 60;
     /** Work that was granted may go on for this long. */
     private static final long IDLE_DELAY_MS = 1_000;
 

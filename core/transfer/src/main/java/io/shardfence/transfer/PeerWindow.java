@@ -19,7 +19,7 @@ final class PeerWindow {
     /** A round's least delay is the standing queue, if it has enough samples to see past jitter. */
     private static final int ROUND_SAMPLE_COUNT = 6;
     /** A longer queue adds no throughput. */
-    private static final double MAX_TARGET_DELAY_MS = 20;
+    private static final double MAX_TARGET_DELAY_MS = 12;
 
     private static final double TARGET_BUDGET_FRACTION = 0.75;
     private static final double CAPACITY_FRACTION = 1;
