@@ -188,6 +188,7 @@ final class IncomingSnapshot {
             this.table = table;
             if (table.hasFile()) {
                 fetch = host.transfers.fetchTable(table.getFile(), null, List.of(record.getSource()), this);
+                fetch.setUrgent();
             }
         }
 

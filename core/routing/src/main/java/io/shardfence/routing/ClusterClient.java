@@ -1,6 +1,5 @@
 package io.shardfence.routing;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Endpoint;
@@ -16,6 +15,7 @@ import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.Topology;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Routes and retries requests through moves and failovers. It performs no I/O and is confined to the scheduler's

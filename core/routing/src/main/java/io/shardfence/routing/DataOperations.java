@@ -1,6 +1,5 @@
 package io.shardfence.routing;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
@@ -18,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Retries reads and writes under one session, following the exactly-once rules of {@code data.proto}. */
@@ -266,8 +266,8 @@ final class DataOperations {
                 env.tracer().hitProbe(ClientProbe.RESULT_OF_EARLIER_ATTEMPT_ACCEPTED);
             }
             if (operation.isWrite()) {
- writeLatencyListener.accept(nowMs - operation.arrivalMs);
-}
+                writeLatencyListener.accept(nowMs - operation.arrivalMs);
+            }
             Status status = code == ResultCode.RESULT_CODE_OK ? Status.OK : Status.NO_MATCH;
             finishOperation(operation, new DataResult(status, result.getValue(), ""));
         } else if (current) {

@@ -66,15 +66,19 @@ final class ReplicaTables {
         table.onEnd = onEnd;
         boolean isNeeded = table.releaseIndex == 0 && !isObsolete(table);
         // The file that applying waits for, which has no cursor, is exempt from the limit.
-        if (table.fetch != null
-                || getState(tableId) == TableState.TABLE_STATE_HELD
-                || !isNeeded
-                || (fetchCount >= MAX_FETCH_COUNT && request.hasFrom())) {
-            return;
+        boolean blocksApplying = !request.hasFrom();
+        if (table.fetch == null
+                && getState(tableId) != TableState.TABLE_STATE_HELD
+                && isNeeded
+                && (fetchCount < MAX_FETCH_COUNT || blocksApplying)) {
+            fetchCount++;
+            table.state = TableState.TABLE_STATE_FETCHING;
+            table.fetch =
+                    server.transfers().fetchTable(request.getTable(), table.label, request.getSourcesList(), table);
         }
-        fetchCount++;
-        table.state = TableState.TABLE_STATE_FETCHING;
-        table.fetch = server.transfers().fetchTable(request.getTable(), table.label, request.getSourcesList(), table);
+        if (table.fetch != null && blocksApplying) {
+            table.fetch.setUrgent();
+        }
     }
 
     void onRequest(int peer, TableRequest request) {

@@ -38,7 +38,8 @@ final class DelayBudget {
 
     /** Returns whether this node has users whose latency without background work is still unknown. */
     boolean lacksBaseline(long nowMs) {
-        return ownMs == NONE && (reads.isActive(nowMs) || writeMonitors.stream().anyMatch(writes -> writes.isActive(nowMs)));
+        return ownMs == NONE
+                && (reads.isActive(nowMs) || writeMonitors.stream().anyMatch(writes -> writes.isActive(nowMs)));
     }
 
     int getMs() {
@@ -81,7 +82,9 @@ final class DelayBudget {
     }
 
     private static int deriveBudgetMs(LatencyMonitor monitor, long nowMs) {
-        return monitor.hasCurrentBaseline(nowMs) ? Math.max(MIN_MS, (int) (FRACTION * monitor.baseline.getP99Ms())) : NONE;
+        return monitor.hasCurrentBaseline(nowMs)
+                ? Math.max(MIN_MS, (int) (FRACTION * monitor.baseline.getP99Ms()))
+                : NONE;
     }
 
     private static int getReportedMs(RecentMinimum budgetsMs, long nowMs) {

@@ -88,6 +88,10 @@ final class Download {
         }
     }
 
+    boolean isUrgent() {
+        return urgent;
+    }
+
     void setUrgent() {
         urgent = true;
     }
@@ -140,11 +144,11 @@ final class Download {
                 .setOffset(offset)
                 .setByteCount((int) Math.min(availableBytes, Math.min(maxBytes, window.getPieceBytes())))
                 .setSendTimeMs(context.getNowMs())
-.setUrgent(urgent)
+                .setUrgent(urgent)
                 .build();
         if (urgent) {
- context.pacer().recordUrgentWork();
-}
+            context.pacer().recordUrgentWork();
+        }
         if (buffer == null) {
             buffer = new PieceBuffer(window);
         }

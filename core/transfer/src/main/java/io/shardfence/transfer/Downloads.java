@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the inbound rate, the memory and the windows among a node's downloads. The oldest goes first, so that files finish
+ * Shares the inbound rate, the memory and the windows among a node's downloads. Urgent ones and then the oldest go first, so that files finish
  * one after another. The others still get a piece now and then, so that the next node of a chain sees that they are not stuck.
  */
 final class Downloads {
@@ -186,8 +186,9 @@ final class Downloads {
         Download next = null;
         for (Download download : downloads.values()) {
             bufferedBytes += download.getBufferedByteCount();
-            boolean precedes =
-                    next == null || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs());
+            boolean precedes = next == null
+                    || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs())
+                    || (download.isUrgent() && !next.isUrgent() && next.getLastRequestMs() >= overdueMs);
             if (precedes && download.canRequestPiece()) {
                 next = download;
             }

@@ -62,7 +62,9 @@ public final class Pacer {
         for (LatencyKind kind : LatencyKind.values()) {
             monitors.put(kind, new LatencyMonitor());
         }
-        budget = new DelayBudget(List.of(getMonitor(LatencyKind.ROUTED_WRITE), getMonitor(LatencyKind.WRITE)), getMonitor(LatencyKind.READ));
+        budget = new DelayBudget(
+                List.of(getMonitor(LatencyKind.ROUTED_WRITE), getMonitor(LatencyKind.WRITE)),
+                getMonitor(LatencyKind.READ));
     }
 
     public void start() {

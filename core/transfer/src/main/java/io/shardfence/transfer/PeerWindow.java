@@ -138,7 +138,8 @@ final class PeerWindow {
         } else if (slowStart || roundMinHoldMs > allowedDelayMs) {
             factor = Math.min(factor, 1);
         }
-        // Delay at a window that the link is known to carry in time is not a queue: busy machines delay threads as long.
+        // Delay at a window that the link is known to carry in time is not a queue: busy machines delay threads as
+        // long.
         double minBytes = Math.max(MIN_WINDOW_BYTES, CAPACITY_FRACTION * capacityBytesPerMs * allowedDelayMs);
         windowBytes = Math.max(minBytes, windowBytes * Math.max(0.5, Math.min(2, factor)));
     }

@@ -62,8 +62,8 @@ final class TableServer {
                 && pendingKeys.size() < MAX_PENDING_REQUEST_COUNT
                 && pendingKeys.add(pending.getKey())) {
             if (request.getUrgent()) {
- context.pacer().recordUrgentWork();
-}
+                context.pacer().recordUrgentWork();
+            }
             queue.add(pending);
             requestGrant();
         }

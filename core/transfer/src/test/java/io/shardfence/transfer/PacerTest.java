@@ -89,7 +89,8 @@ class PacerTest {
     @Test
     void routedWritesSetTheBudgetButDoNotCutTheRate() {
         recordWrites(() -> 10);
-        scheduler.repeat(1, () -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, scheduler.getNowMs() < 5_000 ? 20 : 90));
+        scheduler.repeat(
+                1, () -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, scheduler.getNowMs() < 5_000 ? 20 : 90));
         scheduler.runFor(4_500);
         acquireForever();
         scheduler.runFor(3_000);

@@ -138,7 +138,9 @@ class RandomTransferTest {
                 }
                 if (result == null || result.outcome != Outcome.PENDING) {
                     List<Node> sources = new ArrayList<>(replicas);
-                    sources.add(donor);
+                    if (random.nextInt(4) > 0) {
+                        sources.add(donor);
+                    }
                     Collections.shuffle(sources, random);
                     result = node.fetch(table, LABEL, sources.toArray(Node[]::new));
                 }

@@ -1,6 +1,5 @@
 package io.shardfence.transfer;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.shardfence.transfer.TransferCluster.LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableTransfersTest {
     private static final int FILE_BYTES = (4 << 20) + 123;

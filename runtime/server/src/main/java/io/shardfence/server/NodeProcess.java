@@ -1,7 +1,5 @@
 package io.shardfence.server;
 
-import io.shardfence.transfer.LatencyKind;
-import io.shardfence.transfer.Pacer;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -26,6 +24,8 @@ import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.BackgroundWork;
+import io.shardfence.transfer.LatencyKind;
+import io.shardfence.transfer.Pacer;
 import io.shardfence.transport.EventLoopRuntime;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
