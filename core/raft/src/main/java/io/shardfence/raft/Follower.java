@@ -50,6 +50,9 @@ final class Follower {
         if (message.hasRetention()) {
             group.retention.setNeeds(message.getRetention());
         }
+        if (append.hasWithheldRowByteCount()) {
+            rebuildIfShrunk(append.getWithheldRowByteCount());
+        }
         RaftLog log = group.log;
         if (group.snapshotReceiver.isReplacingLog()) {
             requestReply();
@@ -137,6 +140,16 @@ final class Follower {
                         .setHintTerm(log.getTerm(hintIndex)));
     }
 
+    /** The entries that made the group smaller lie behind some that do not fit, so only a snapshot can free the space. */
+    private void rebuildIfShrunk(long leaderRowByteCount) {
+        long rowByteCount = group.applier.getRowByteCount();
+        long minGainBytes =
+                Math.min(rowByteCount / 10, host.stateStore.getDiskUsage().getMarginBytes());
+        if (host.checkOutOfSpace() && leaderRowByteCount < rowByteCount - minGainBytes) {
+            group.requestRebuild();
+        }
+    }
+
     private void checkUncommitted(long index) {
         if (index <= group.state.commitIndex) {
             throw new IllegalStateException("the leader of group " + group.id + " in term " + group.getTerm()
@@ -168,6 +181,7 @@ final class Follower {
                 .setFlushedIndex(group.retention.getFlushedIndex())
                 .setLacksState(!group.applier.hasState())
                 .setBehind(behind)
+                .setOutOfSpace(host.checkOutOfSpace())
                 .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
         if (group.snapshotReceiver.needsSnapshot()) {
             progress.setRebuild(group.snapshotReceiver.describeRebuild());

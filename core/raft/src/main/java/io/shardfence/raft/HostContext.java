@@ -1,6 +1,7 @@
 package io.shardfence.raft;
 
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.Scheduler;
@@ -35,6 +36,7 @@ final class HostContext {
     long appendedBytes;
     long electionCount;
     boolean shuttingDown;
+    private boolean outOfSpace;
 
     HostContext(
             Environment environment,
@@ -89,6 +91,17 @@ final class HostContext {
 
     boolean isCoordinator() {
         return groups.containsKey(Groups.COORDINATOR);
+    }
+
+    /** Returns true from when half of the disk's reserve is used, until all of it is free again. */
+    boolean checkOutOfSpace() {
+        if (!stateStore.isDiskNearlyFull()) {
+            outOfSpace = false;
+        } else if (!outOfSpace) {
+            DiskUsage usage = stateStore.getDiskUsage();
+            outOfSpace = usage.freeBytes() <= usage.reserveBytes() / 2;
+        }
+        return outOfSpace;
     }
 
     void updateBudget() {

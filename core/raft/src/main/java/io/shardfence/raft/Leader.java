@@ -35,6 +35,7 @@ final class Leader {
     private final Stopwatch quorumLoss = new Stopwatch();
     private long lastEpoch;
     private boolean fullLogNeeded;
+    private boolean fullDiskNeeded;
     private boolean throttled;
 
     Leader(RaftGroup group, HostContext host) {
@@ -123,6 +124,26 @@ final class Leader {
     /** Returns whether no quorum can commit without a voter whose log is full. */
     boolean needsFullLog() {
         return fullLogNeeded;
+    }
+
+    /** Returns whether no quorum can commit without a voter that is out of space. */
+    boolean needsFullDisk() {
+        return fullDiskNeeded;
+    }
+
+    boolean hasNearlyFullVoter() {
+        for (int voter : group.getVoters()) {
+            if (isResponsive(voter) && host.peers.isDiskNearlyFull(voter)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean lacksQuorumWithSpace() {
+        return hasNearlyFullVoter()
+                && !Quorums.hasQuorum(
+                        group.getVoters(), voter -> isResponsive(voter) && !host.peers.isDiskNearlyFull(voter));
     }
 
     long getMinimum(ToLongFunction<Replicator> getValue) {
@@ -247,12 +268,15 @@ final class Leader {
     private void updateFlowControl() {
         boolean anyLogFull = false;
         boolean anyThrottling = false;
+        boolean anyOutOfSpace = false;
         for (Replicator replicator : replicators.values()) {
             anyLogFull |= replicator.isResponsive() && replicator.getProgress().getLogFull();
+            anyOutOfSpace |= replicator.getProgress().getOutOfSpace();
             anyThrottling |= replicator.isResponsive()
                     && replicator.getProgress().getRebuild().getThrottlingWrites();
         }
-        fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
+        fullDiskNeeded = anyOutOfSpace && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
+        fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.hasLogSpace() ? 1 : 0) == 0;
         throttled = fullLogNeeded || anyThrottling;
     }
 

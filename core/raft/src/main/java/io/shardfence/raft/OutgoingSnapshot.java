@@ -91,6 +91,8 @@ final class OutgoingSnapshot {
                 || nowMs - lastHeardMs >= MAX_DISCONNECTION_MS
                 || (stalled && host.appendedBytes - appendedBytesAtStart > writeBudgetBytes)
                 || (stalled && !group.getMembers().contains(node))
+                // A receiver that lacks space may have enough for the present rows.
+                || (stalled && group.applier.getRowByteCount() < rowByteCount - rowByteCount / 10)
                 || (exportFailed && tables.isEmpty() && lackOfSpace.measureMs(nowMs) >= STALL_TIMEOUT_MS);
     }
 

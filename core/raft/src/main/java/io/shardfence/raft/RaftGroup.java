@@ -209,6 +209,16 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean hasNearlyFullVoter() {
+        return leaderRole != null && leaderRole.hasNearlyFullVoter();
+    }
+
+    @Override
+    public boolean lacksQuorumWithSpace() {
+        return leaderRole != null && leaderRole.lacksQuorumWithSpace();
+    }
+
+    @Override
     public void resumeApplying() {
         applier.resume();
     }

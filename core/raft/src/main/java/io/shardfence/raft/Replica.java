@@ -62,6 +62,12 @@ public interface Replica {
     /** Returns whether this replica leads, and every voter is live, caught up and has its state and free disk space. */
     boolean areAllVotersUsable();
 
+    /** Returns whether this replica leads, and the disk of a live voter is nearly full. */
+    boolean hasNearlyFullVoter();
+
+    /** Returns whether this replica leads, and no quorum can commit without a voter whose disk is nearly full. */
+    boolean lacksQuorumWithSpace();
+
     /** Ends a pause that {@link StateMachine#prepare} began. Nothing is applied within the call. */
     void resumeApplying();
 

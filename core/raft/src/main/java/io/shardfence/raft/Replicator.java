@@ -107,6 +107,10 @@ final class Replicator {
     }
 
     boolean acceptsEntries() {
+        return hasLogSpace() && !progress.getOutOfSpace();
+    }
+
+    boolean hasLogSpace() {
         return isResponsive() && !progress.getLogFull();
     }
 
@@ -240,7 +244,7 @@ final class Replicator {
         if (nextIndex > log.getLastIndex() || nextIndex <= log.getBaseIndex()) {
             return false;
         }
-        if (progress.getLogFull() && !leader.needsFullLog()) {
+        if ((progress.getLogFull() && !leader.needsFullLog()) || isWithheld()) {
             return false;
         }
         if (inFlightBytes >= host.options.limits().windowBytes()) {
@@ -248,6 +252,10 @@ final class Replicator {
             return false;
         }
         return !probing || inFlight.isEmpty();
+    }
+
+    private boolean isWithheld() {
+        return progress.getOutOfSpace() && !leader.needsFullDisk();
     }
 
     private void sendEntries() {
@@ -291,6 +299,9 @@ final class Replicator {
     }
 
     private void sendAppend(RaftAppend.Builder append) {
+        if (isWithheld() && group.isLeader() && nextIndex <= group.applier.getAppliedIndex()) {
+            append.setWithheldRowByteCount(group.applier.getRowByteCount());
+        }
         RaftMessage.Builder message = group.createMessage().setAppend(append);
         if (probeDue || !sentRetention.equals(group.retention.getNeeds())) {
             sentRetention = group.retention.getNeeds();

@@ -104,7 +104,7 @@ final class CopyReceiver implements StagingQueue.Listener {
 
     @Override
     public void onRefused(Arrival arrival) {
-        answerRequest(arrival, CopyReply.newBuilder().setDiskFull(server.store().isDiskNearlyFull()));
+        answerRequest(arrival, CopyReply.newBuilder().setDiskFull(lacksSpace()));
     }
 
     @Override
@@ -146,7 +146,12 @@ final class CopyReceiver implements StagingQueue.Listener {
                 || (request.hasBatch()
                         && replica.getUnappliedByteCount() < MAX_UNAPPLIED_BYTES
                         && !server.store().isCongested()
-                        && !server.store().isDiskNearlyFull());
+                        && !lacksSpace());
+    }
+
+    /** A copy can wait, so unlike a write it never costs the shard a replica. */
+    private boolean lacksSpace() {
+        return server.store().isDiskNearlyFull() || replica.hasNearlyFullVoter();
     }
 
     private void requestGrant() {

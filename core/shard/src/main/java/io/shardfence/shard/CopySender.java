@@ -29,6 +29,8 @@ final class CopySender {
 
     private static final int MIN_THROTTLED_BATCH_BYTES = 4 << 10;
     private static final int MIN_RATE_LIMITED_TABLE_BYTES = 32 << 10;
+    private static final int MIN_TABLE_BYTES = 1 << 20;
+    private static final int TABLES_PER_DISK = 512;
     private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
     private final ServerContext server;
@@ -277,8 +279,7 @@ final class CopySender {
 
     /** A throttled copy sends at most half a second's worth at once. */
     private int getMaxBatchBytes(boolean needsTable) {
-        int maxBytes =
-                needsTable ? server.rules().getMaxTableBytes() : server.rules().getMaxPageBytes();
+        int maxBytes = needsTable ? getMaxTableBytes() : server.rules().getMaxPageBytes();
         if (copy.isFrozen()) {
             return maxBytes;
         }
@@ -287,6 +288,12 @@ final class CopySender {
             maxBytes = (int) Math.min(maxBytes, Math.max(MIN_THROTTLED_BATCH_BYTES, bytesPerSecond / 2));
         }
         return needsTable ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
+    }
+
+    /** The files in progress must fit into the reserve of a full disk. */
+    private int getMaxTableBytes() {
+        long shareBytes = server.store().getDiskUsage().capacityBytes() / TABLES_PER_DISK;
+        return (int) Math.min(server.rules().getMaxTableBytes(), Math.max(MIN_TABLE_BYTES, shareBytes));
     }
 
     private void sendRequest(CopyRequest.Builder request, boolean complete, Runnable release) {

@@ -111,7 +111,8 @@ final class OperationHandler {
     /** A full disk takes deletes, which are how it gets space back. */
     private boolean isStoreUnavailable(Operation write) {
         return server.store().isCongested()
-                || (server.store().isDiskNearlyFull() && write.getKind() != OperationKind.OPERATION_KIND_DELETE);
+                || (write.getKind() != OperationKind.OPERATION_KIND_DELETE
+                        && (server.store().isDiskNearlyFull() || replica.lacksQuorumWithSpace()));
     }
 
     private void dispatchOperation(PendingOperation pending) {

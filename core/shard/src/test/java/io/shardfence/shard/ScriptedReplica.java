@@ -86,6 +86,16 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public boolean hasNearlyFullVoter() {
+        return false;
+    }
+
+    @Override
+    public boolean lacksQuorumWithSpace() {
+        return false;
+    }
+
+    @Override
     public boolean hasTargetMembers() {
         return true;
     }

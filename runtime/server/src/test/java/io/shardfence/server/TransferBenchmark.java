@@ -80,7 +80,7 @@ public final class TransferBenchmark {
 
     private static Node startNode(ClusterFile file, NodeEntry entry, long rateLimit) {
         EventLoopRuntime runtime = EventLoopRuntime.createNode(file, entry, Throwable::printStackTrace);
-        DiskTableFiles files = new DiskTableFiles(file.getDataDirectory(entry), runtime);
+        DiskTableFiles files = new DiskTableFiles(file.getDataDirectory(entry), runtime, () -> 0);
         Environment env = runtime.getEnvironment();
         TableTransfers transfers = runtime.callOnEventLoop(() -> {
             Pacer pacer = new Pacer(env.scheduler());

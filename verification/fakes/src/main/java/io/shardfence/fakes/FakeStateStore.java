@@ -110,6 +110,10 @@ public final class FakeStateStore implements StateStore {
             history.addIngestion(table, !image.hasRows(table.getRange()));
         }
         image = image.putAll(table);
+        if (!process.isCrashed()) {
+            disk.getTableImage().ingestedIds.add(tableId);
+            disk.getSpace().setStateByteCount(image.byteCount(), 0);
+        }
     }
 
     @Override

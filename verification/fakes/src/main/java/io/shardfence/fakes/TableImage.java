@@ -3,7 +3,9 @@ package io.shardfence.fakes;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.TableFiles.LabelledTable;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The table files on a {@link FakeDisk}. */
@@ -13,6 +15,9 @@ final class TableImage {
     /** Labelled files that were deleted since the directory was last synced. */
     final Map<LabelledTable, ByteString> unsyncedDeletions = new LinkedHashMap<>();
 
+    /** An ingested file is a hard link, whose bytes count as state. */
+    final Set<Long> ingestedIds = new LinkedHashSet<>();
+
     void copyFrom(TableImage source) {
         contents.putAll(source.contents);
         labels.putAll(source.labels);
@@ -20,7 +25,11 @@ final class TableImage {
     }
 
     long getByteCount() {
-        return contents.values().stream().mapToLong(ByteString::size).sum();
+        ingestedIds.retainAll(contents.keySet());
+        return contents.entrySet().stream()
+                .filter(file -> !ingestedIds.contains(file.getKey()))
+                .mapToLong(file -> file.getValue().size())
+                .sum();
     }
 
     /** Undoes some unsynced deletions, and drops the files that are temporary or have the wrong size. */
@@ -32,6 +41,7 @@ final class TableImage {
             }
         });
         unsyncedDeletions.clear();
+        ingestedIds.clear();
         labels.values()
                 .removeIf(file -> file.table().getByteCount()
                         != contents.getOrDefault(file.table().getId(), ByteString.EMPTY)

@@ -9,4 +9,9 @@ package io.shardfence.protocol.env;
  * @param reserveBytes the free space below which {@link StateStore#isDiskNearlyFull} holds
  */
 public record DiskUsage(
-        long capacityBytes, long freeBytes, long liveTableBytes, long compactionDebtBytes, long reserveBytes) {}
+        long capacityBytes, long freeBytes, long liveTableBytes, long compactionDebtBytes, long reserveBytes) {
+    /** Returns the free space that the table files of copies leave, so that they cause no refused write. */
+    public long getMarginBytes() {
+        return reserveBytes * 5 / 2;
+    }
+}

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.DiskUsage;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -33,19 +34,21 @@ final class BackgroundMonitor {
     private static final int STALLING_LEVEL0_FILE_COUNT = 24;
     private static final long MAX_DEBT_BYTES = 64L << 30;
 
-    /** With fewer reserves than this free, old versions are dropped as fast as the disk allows. */
-    private static final int LOW_SPACE_RESERVE_COUNT = 2;
-
     /**
      * The spare space is what the last level and the reserve leave. The upper levels, which may be all old versions,
      * aim at half of it, and writes wait for compaction beyond this share.
      */
     private static final double MAX_SPARE_SHARE = 0.75;
 
+    /**
+     * A disk stays nearly full until this many reserves are free. The excess is more than a leader's exports take, or each
+     * leader of a full shard would hand over as soon as it began to move rows away.
+     */
+    private static final double RECOVERY_RESERVE_COUNT = 1.5;
+
     private static final double UNPACED_SPARE_SHARE = 0.6;
     private static final int MIN_LEVEL_MULTIPLIER = 10;
     private static final int MAX_LEVEL_MULTIPLIER = 40;
-    private static final String LAST_LEVEL_BYTES_KEY = "compaction.L" + StateDatabase.LAST_LEVEL + ".SizeBytes";
 
     private final StateDatabase database;
     private final StoreThreads threads;
@@ -100,9 +103,10 @@ final class BackgroundMonitor {
         return diskNearlyFull;
     }
 
+    /** Returns whether old versions must be dropped as fast as the disk allows. */
     boolean isSpaceLow() {
         DiskUsage sample = usage;
-        return sample.freeBytes() < LOW_SPACE_RESERVE_COUNT * sample.reserveBytes();
+        return sample.freeBytes() < sample.getMarginBytes();
     }
 
     private void takeSample() throws RocksDBException {
@@ -113,23 +117,27 @@ final class BackgroundMonitor {
         int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
         // The finished output of running compactions, and files that wait to be unlinked.
         long transientBytes = Math.max(0, database.fileManager.getTotalSize() - liveBytes);
-        upperLevelBytes = Math.max(
-                0,
-                liveBytes
-                        - (long) Double.parseDouble(
-                                rocks.getMapProperty("rocksdb.cfstats").getOrDefault(LAST_LEVEL_BYTES_KEY, "0")));
+        Map<String, String> statistics = rocks.getMapProperty("rocksdb.cfstats");
+        upperLevelBytes = Math.max(0, liveBytes - getLevelBytes(statistics, StateDatabase.LAST_LEVEL));
         long freeBytes = disk.getFreeBytes();
         long reserveBytes = database.sizes.getReserveBytes(liveBytes);
         usage = new DiskUsage(disk.getCapacityBytes(), freeBytes, liveBytes, debtBytes, reserveBytes);
-        setDiskNearlyFull(errors.isDiskFull() || freeBytes + Math.min(transientBytes, reserveBytes / 2) < reserveBytes);
+        long requiredBytes = diskNearlyFull ? (long) (RECOVERY_RESERVE_COUNT * reserveBytes) : reserveBytes;
+        setDiskNearlyFull(
+                errors.isDiskFull() || freeBytes + Math.min(transientBytes, reserveBytes / 2) < requiredBytes);
         long spareBytes = freeBytes + transientBytes + upperLevelBytes - reserveBytes;
         adaptLevelMultiplier(liveBytes - upperLevelBytes, spareBytes);
+        long level0CompactionBytes =
+                getLevelBytes(statistics, 0) + getLevelBytes(statistics, rocks.getLongProperty("rocksdb.base-level"));
+        long maxLevel0CompactionBytes =
+                database.sizes.getMaxLevel0CompactionBytes(freeBytes + transientBytes - reserveBytes);
+        boolean lacksSpace =
+                upperLevelBytes > MAX_SPARE_SHARE * spareBytes || level0CompactionBytes > maxLevel0CompactionBytes;
         // Compaction cannot catch up on a full disk or past a damaged file, and the writer may hold the deletions that
         // help.
         compactionBehind = !errors.isDiskFull()
                 && errors.listCorruptRanges().isEmpty()
-                && (level0FileCount >= STALLING_LEVEL0_FILE_COUNT
-                        || debtBytes > (upperLevelBytes > MAX_SPARE_SHARE * spareBytes ? 0 : MAX_DEBT_BYTES));
+                && (level0FileCount >= STALLING_LEVEL0_FILE_COUNT || debtBytes > (lacksSpace ? 0 : MAX_DEBT_BYTES));
         boolean unpaced = compactionBehind
                 || level0FileCount >= UNPACED_LEVEL0_FILE_COUNT
                 || isSpaceLow()
@@ -137,7 +145,12 @@ final class BackgroundMonitor {
         database.rateLimiter.setBytesPerSecond(unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes));
         paceUnlinks(transientBytes);
         threads.monitor.schedule(
-                unpaced && debtBytes > 0 ? STALLED_SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS, this::takeSample);
+                unpaced && debtBytes + writeBytesPerSecond > 0 ? STALLED_SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS,
+                this::takeSample);
+    }
+
+    private static long getLevelBytes(Map<String, String> statistics, long level) {
+        return (long) Double.parseDouble(statistics.getOrDefault("compaction.L" + level + ".SizeBytes", "0"));
     }
 
     /** A larger multiplier makes the upper levels smaller, at the cost of more rewriting. */

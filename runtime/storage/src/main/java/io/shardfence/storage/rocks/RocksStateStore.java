@@ -48,7 +48,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     RocksStateStore(
             Path directory, StateStoreOptions options, Executor logicExecutor, StoreDisk disk, long reclaimIntervalMs) {
-        tableFiles = new DiskTableFiles(directory.resolve("tables"), logicExecutor);
+        tableFiles = new DiskTableFiles(
+                directory.resolve("tables"), logicExecutor, () -> getDiskUsage().getMarginBytes());
         RocksInstance instance = new RocksInstance(directory);
         threads = new StoreThreads(instance, logicExecutor);
         CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();

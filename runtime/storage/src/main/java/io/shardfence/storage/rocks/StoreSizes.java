@@ -12,9 +12,12 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
 
     private static final int MAX_OPEN_FILE_COUNT = 16_384;
 
+    /** Above the size of a compaction of level 0 on a disk that is short of space. */
+    private static final int RESERVED_MEMTABLE_COUNT = 16;
+
     /** Committed batches that wait for the writer. */
     long getOverlayBytes() {
-        return Math.min(memoryBudgetBytes / 16, 64 * MIB);
+        return Math.min(Math.min(memoryBudgetBytes / 16, diskCapacityBytes / 128), 64 * MIB);
     }
 
     /** One memtable fills while another is flushed. */
@@ -36,8 +39,17 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
         return Math.max(MIB, Math.min(diskCapacityBytes / 512, 32 * MIB));
     }
 
+    /**
+     * Level 0 and the base level are compacted in one piece, which needs their size in free space or fails for ever. So
+     * writes wait while they exceed this, given {@code spareBytes} beyond the reserve. A compaction is due by then.
+     */
+    long getMaxLevel0CompactionBytes(long spareBytes) {
+        return Math.max(spareBytes / 4, RESERVED_MEMTABLE_COUNT / 2 * getMemtableBytes());
+    }
+
     /** The free space that flushes, compactions and the log need, so that deletions still work. */
     long getReserveBytes(long liveTableBytes) {
-        return Math.min(diskCapacityBytes / 20, 1024 * MIB + liveTableBytes / 100);
+        long compactionBytes = Math.min(RESERVED_MEMTABLE_COUNT * getMemtableBytes(), liveTableBytes / 10);
+        return Math.min(diskCapacityBytes / 20, 1024 * MIB + compactionBytes + liveTableBytes / 100);
     }
 }

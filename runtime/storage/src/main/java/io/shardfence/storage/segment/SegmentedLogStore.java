@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.LogStore.RecoveredLog;
 import io.shardfence.storage.GroupCommitter;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * locations and keeps references to the payloads; the group-commit thread copies, checksums, writes and syncs them.
  */
 public final class SegmentedLogStore implements LogStore, AutoCloseable {
-    private static final int DEFAULT_SEGMENT_BYTES = 32 << 20;
+    private static final int MIN_SEGMENT_BYTES = 1 << 20;
+    private static final int MAX_SEGMENT_BYTES = 32 << 20;
+    /** Up to five segments hold no live entry, which must be little beside the disk's reserve. */
+    private static final int SEGMENTS_PER_DISK = 512;
     /** The live entries beyond which the oldest are excess. It bounds the index's memory and the time of a start. */
     private static final int MAX_ENTRY_COUNT = 2 << 20;
     /** Older segments get a summary. Most segments are freed before that. */
@@ -48,7 +52,7 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public SegmentedLogStore(Path directory, Executor logicExecutor) {
-        this(directory, logicExecutor, DEFAULT_SEGMENT_BYTES);
+        this(directory, logicExecutor, computeSegmentBytes(directory));
     }
 
     /** A segment ends after the first record that takes it to {@code segmentBytes}. */
@@ -72,6 +76,12 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
         // A crash may have cut the newest segment's declarations short.
         declareGroups();
         summarizeSegments();
+    }
+
+    private static int computeSegmentBytes(Path directory) {
+        Path existing = Files.exists(directory) ? directory : directory.resolveSibling("");
+        long bytes = existing.toFile().getTotalSpace() / SEGMENTS_PER_DISK;
+        return (int) Math.max(MIN_SEGMENT_BYTES, Math.min(bytes, MAX_SEGMENT_BYTES));
     }
 
     @Override

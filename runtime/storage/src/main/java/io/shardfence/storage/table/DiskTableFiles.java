@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -38,17 +39,13 @@ import org.slf4j.LoggerFactory;
  * link to it. The transfers' windows bound the queues of the I/O threads.
  */
 public final class DiskTableFiles extends TableFiles implements AutoCloseable {
-    /** Above the state store's margin, so that transfers stop before users' writes are refused. */
-    private static final long MARGIN_BYTES = 3L << 29;
-
-    private static final double MAX_MARGIN_FRACTION = 0.125;
     private static final int WRITER_THREAD_COUNT = 3;
     private static final int READER_THREAD_COUNT = 2;
     private static final long CLOSE_TIMEOUT_S = 60;
 
     private final Path directory;
     private final Executor logicExecutor;
-    private final long marginBytes;
+    private final LongSupplier marginBytes;
     private final DirectIo directIo;
     private final RecentPieces recentPieces = new RecentPieces();
     private final SecureRandom idGenerator = new SecureRandom();
@@ -63,8 +60,9 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
 
     private volatile boolean closed;
 
-    /** Recovers the labelled files and deletes the others. Callbacks and failures go to {@code logicExecutor}. */
-    public DiskTableFiles(Path directory, Executor logicExecutor) {
+    /** Recovers the labelled files and deletes the others. Callbacks and failures go to {@code logicExecutor}. An arriving file must leave {@code marginBytes} free. */
+    public DiskTableFiles(Path directory, Executor logicExecutor, LongSupplier marginBytes) {
+        this.marginBytes = marginBytes;
         this.directory = directory;
         this.logicExecutor = logicExecutor;
         try {
@@ -74,8 +72,6 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         } catch (IOException e) {
             throw new StorageException("cannot open the table files in " + directory, e);
         }
-        marginBytes = Math.min(
-                MARGIN_BYTES, (long) (MAX_MARGIN_FRACTION * directory.toFile().getTotalSpace()));
     }
 
     /** Returns the id for a file that the caller will write at {@link #getPath}. Any thread may call it. */
@@ -109,13 +105,13 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     /** The kernel answers from memory. */
     @Override
     protected long getAvailableByteCount() {
-        return directory.toFile().getUsableSpace() - marginBytes;
+        return directory.toFile().getUsableSpace() - marginBytes.getAsLong();
     }
 
-    /** The remaining quarter is below the state store's reserve. */
+    /** The remaining fifth is below the state store's reserve. */
     @Override
     protected long getTemporaryMarginByteCount() {
-        return marginBytes * 3 / 4;
+        return marginBytes.getAsLong() * 4 / 5;
     }
 
     @Override

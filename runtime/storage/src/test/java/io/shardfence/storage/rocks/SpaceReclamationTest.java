@@ -8,6 +8,7 @@ import io.shardfence.protocol.env.StoreSnapshot;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,33 @@ class SpaceReclamationTest {
 
         waitForReclaimedRows(ROW_COUNT / 3);
         driver.pollUntil(() -> !driver.store.isDiskNearlyFull());
+    }
+
+    @Test
+    void nearlyFullDiskStaysSoUntilALeadersExportsWouldFit() {
+        driver.close();
+        AtomicLong freeBytes = new AtomicLong();
+        driver = new StoreDriver(directory, (path, executor) -> SmallStores.open(path, executor, freeBytes::get));
+        long reserveBytes = driver.store.getDiskUsage().reserveBytes();
+
+        freeBytes.set(reserveBytes + 1);
+        driver.pollUntil(() -> driver.store.getDiskUsage().freeBytes() == reserveBytes + 1);
+        freeBytes.set(reserveBytes + 2);
+        driver.pollUntil(() -> driver.store.getDiskUsage().freeBytes() == reserveBytes + 2);
+        assertThat(driver.store.isDiskNearlyFull()).isTrue();
+
+        freeBytes.set(2 * reserveBytes);
+        driver.pollUntil(() -> !driver.store.isDiskNearlyFull());
+    }
+
+    @Test
+    void reserveHoldsTheQueuedWritesAndACompactionOfLevel0OnAnyDisk() {
+        for (long capacityBytes = 1L << 30; capacityBytes <= 1L << 44; capacityBytes *= 2) {
+            StoreSizes sizes = new StoreSizes(4L << 30, capacityBytes);
+
+            assertThat(sizes.getMaxLevel0CompactionBytes(0) + sizes.getOverlayBytes() + 2 * sizes.getMemtableBytes())
+                    .isLessThan(sizes.getReserveBytes(capacityBytes * 8 / 10));
+        }
     }
 
     private void restart() {

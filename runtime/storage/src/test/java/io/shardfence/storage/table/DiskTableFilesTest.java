@@ -40,7 +40,7 @@ class DiskTableFilesTest {
     void openFiles() {
         random.nextBytes(bytes);
         table = new TableChecksum().update(ByteBuffer.wrap(bytes)).toTableFile(ID);
-        files = new DiskTableFiles(directory, tasks);
+        files = new DiskTableFiles(directory, tasks, () -> 0);
     }
 
     @AfterEach
@@ -179,7 +179,7 @@ class DiskTableFilesTest {
 
     private void reopenFiles() {
         files.close();
-        files = new DiskTableFiles(directory, tasks);
+        files = new DiskTableFiles(directory, tasks, () -> 0);
     }
 
     private <T> T awaitResult(Consumer<Consumer<T>> operation) {

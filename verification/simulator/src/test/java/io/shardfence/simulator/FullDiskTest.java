@@ -1,0 +1,150 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_DELETE;
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.raft.RaftLimits;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.DataResult;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 has all chunks. With three servers, no replica can leave a full disk. A simulated process crashes if its disk has no byte left. */
+class FullDiskTest {
+    private static final int CAPACITY_BYTES = 4 << 20;
+    private static final ByteString VALUE = ByteString.copyFrom(new byte[8 << 10]);
+    private static final int ROWS_PER_DISK = CAPACITY_BYTES / VALUE.size();
+    private static final long WRITE_INTERVAL_MS = 30;
+    private static final long TIMEOUT_MS = 2_000;
+
+    /** The window of entries in flight is small beside the disk's reserve, as it is in production. */
+    private static final RaftOptions OPTIONS = RaftOptions.DEFAULT.withLimits(
+            new RaftLimits(64 << 10, 15_000, 64 << 20, 128 << 20, 32 << 20, 16 << 10, 64 << 20));
+
+    private Simulation simulation;
+    private SimulatedCluster cluster;
+    private List<SimulatedNode> replicas;
+
+    @Test
+    void fullFollowerKeepsItsReserveAndCatchesUpFromTheLog() {
+        SimulatedNode follower = overfillFollower();
+
+        follower.getDisk().resetCapacity();
+        waitUntilRecovered(follower);
+    }
+
+    @Test
+    void fullFollowerRecoversAfterDeletions() {
+        SimulatedNode follower = overfillFollower();
+
+        assertThat(writeRows(OPERATION_KIND_DELETE, ROWS_PER_DISK)).isEqualTo(ROWS_PER_DISK);
+        waitUntilRecovered(follower);
+    }
+
+    @Test
+    void growthIsRefusedWhileItsQuorumNeedsANearlyFullFollower() {
+        startCluster(3);
+        replicas.subList(1, 3).forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES));
+
+        assertThat(writeRows(OPERATION_KIND_SET, 2 * ROWS_PER_DISK)).isBetween(ROWS_PER_DISK * 8 / 10, ROWS_PER_DISK);
+        assertThat(writeRows(OPERATION_KIND_DELETE, ROWS_PER_DISK / 2)).isEqualTo(ROWS_PER_DISK / 2);
+        replicas.forEach(this::waitUntilRecovered);
+        assertThat(writeRows(OPERATION_KIND_SET, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void copyInTheLogWaitsForANearlyFullFollowerOfItsRecipient() {
+        startCluster(6);
+        writeRows(OPERATION_KIND_SET, 10);
+        SimulatedNode follower = getReplicas(1).get(2);
+        follower.getDisk().setCongested(true);
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+        beginReshard();
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(simulation.readJob("job").getWaitingFor()).contains("disk space on shard 1");
+        assertThat(follower.getDisk().getUsedByteCount()).isLessThan(VALUE.size());
+        follower.getDisk().setCongested(false);
+        waitForCommit();
+    }
+
+    private void startCluster(int serverCount) {
+        simulation = new Simulation(
+                1,
+                new ClusterShape(3, serverCount, 2, 3, 16, 1, 8, true, 256 << 10, 4_096, OPTIONS),
+                RuleSet.PRODUCTION,
+                1);
+        cluster = simulation.getCluster();
+        simulation.startCluster();
+        replicas = getReplicas(0);
+    }
+
+    private SimulatedNode overfillFollower() {
+        startCluster(3);
+        SimulatedNode follower = replicas.get(2);
+        follower.getDisk().setCapacity(CAPACITY_BYTES);
+        int rowCount = ROWS_PER_DISK * 3 / 2;
+        assertThat(writeRows(OPERATION_KIND_SET, rowCount)).isEqualTo(rowCount);
+        assertThat(follower.isRunning()).isTrue();
+        assertThat(follower.getDisk().getUsedByteCount()).isLessThan(CAPACITY_BYTES);
+        assertThat(simulation.readStatus().getProblems(0).getReason()).contains("nearly full disk");
+        return follower;
+    }
+
+    /** Returns how many writes succeeded before the first that failed. */
+    private int writeRows(OperationKind kind, int rowCount) {
+        for (int index = 0; index < rowCount; index++) {
+            ByteString key = ByteString.copyFromUtf8("row" + index);
+            ByteString value = kind == OPERATION_KIND_SET ? VALUE : ByteString.EMPTY;
+            DataResult result = simulation.awaitResult(callback ->
+                    simulation.getOperator().getClient().client().execute(kind, key, value, TIMEOUT_MS, callback));
+            if (result.isFailure()) {
+                return index;
+            }
+            cluster.getScheduler().runFor(WRITE_INTERVAL_MS);
+        }
+        return rowCount;
+    }
+
+    private void beginReshard() {
+        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(1)), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
+    }
+
+    private void waitForCommit() {
+        simulation.waitWhile(() -> Optional.of(simulation.readJob("job"))
+                .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
+                .map(String::valueOf));
+    }
+
+    private void waitUntilRecovered(SimulatedNode node) {
+        simulation.waitWhile(() ->
+                simulation.readStatus().getProblemsList().stream().findFirst().map(String::valueOf));
+        long expectedByteCount = getRowByteCount(cluster.findShardLeader(0).orElseThrow());
+        simulation.waitUntil(
+                "it applied the log",
+                () -> node.findShardState(0) != null && getRowByteCount(node) == expectedByteCount);
+    }
+
+    private static long getRowByteCount(SimulatedNode node) {
+        return Objects.requireNonNull(node.findShardState(0)).getByteCount();
+    }
+
+    private List<SimulatedNode> getReplicas(int shard) {
+        return cluster.getTopology().getShards(shard).getReplicasList().stream()
+                .map(cluster::getNode)
+                .toList();
+    }
+}

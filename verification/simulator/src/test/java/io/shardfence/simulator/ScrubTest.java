@@ -1,0 +1,332 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.ScrubProgress;
+import io.shardfence.protocol.wire.ScrubStatus;
+import io.shardfence.protocol.wire.StartScrubCommand;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.DataResult;
+import io.shardfence.shard.state.ShardRules;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.ShapedShardRules;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.workload.KeySpace;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One shard, whose replicas differ silently or have damaged table files. */
+class ScrubTest {
+    private static final int KEY_COUNT = 64;
+    private static final int SMALL_PAGE_BYTES = 256;
+    private static final int FULL_PAGE_BYTES = ShardRules.DEFAULT.getMaxPageBytes();
+
+    private Simulation simulation;
+    private SimulatedCluster cluster;
+    private int scrubCount;
+
+    @Test
+    void scheduledPassIsSpreadOverItsPeriodAndRepeats() {
+        startCluster(3, SMALL_PAGE_BYTES);
+        long firstStartUs = getProgress().getStartTimeUs();
+        simulation.waitUntil("a pass began", () -> getProgress().getStartTimeUs() > firstStartUs);
+        simulation.waitUntil("it ended", () -> !getProgress().hasCursor());
+        ScrubProgress pass = getProgress();
+
+        assertThat(pass.getByteCount())
+                .isEqualTo(Objects.requireNonNull(getLeader().findShardState(0)).getByteCount());
+        assertThat((pass.getCompletionTimeUs() - pass.getStartTimeUs()) / 1000)
+                .isBetween(ShapedShardRules.SHORT_SCRUB_PERIOD_MS / 2, 2 * ShapedShardRules.SHORT_SCRUB_PERIOD_MS);
+        assertThat(pass.getOutvotedCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,CHANGED", "false,CHANGED", "true,MISSING", "false,EXTRA"})
+    void replicaThatDiffersIsRebuilt(boolean isLeader, Divergence divergence) {
+        startCluster(3, SMALL_PAGE_BYTES);
+        SimulatedNode node = isLeader ? getLeader() : getFollowers().get(0);
+        Map<String, String> expected = readRows(node);
+        byte[] key = listRowKeys(node).get(KEY_COUNT - 1);
+        switch (divergence) {
+            case CHANGED -> node.getStateStore().put(key, new byte[] {1});
+            case MISSING -> node.getStateStore().delete(key);
+            case EXTRA ->
+                node.getStateStore().put(KeyRange.createClosed(key, key).end(), new byte[] {1});
+        }
+
+        assertThat(runScrub().getOutvotedReplicaCount()).isEqualTo(1);
+        assertAllReplicasHold(expected);
+    }
+
+    @Test
+    void outvotedReplicaDoesNotServeAgainAfterARestart() {
+        startCluster(3, FULL_PAGE_BYTES);
+        SimulatedNode node = getFollowers().get(0);
+        Map<String, String> expected = readRows(node);
+        changeRow(node, 1);
+        boolean[] offersBlocked = {true};
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> !offersBlocked[0]
+                        || message.getRaft().getMessagesList().stream().noneMatch(raft -> raft.hasSnapshotReply()));
+        requestScrub();
+        waitForStatus(status -> status.getDamagedReplicaCount() == 1);
+        simulation.awaitResult(done -> node.getRaftHost().requestFlush(() -> done.accept(true)));
+        node.getProcess().crash();
+        node.start();
+
+        simulation.waitUntil(
+                "it asked again", () -> !node.getRaftHost().describeRebuilds().isEmpty());
+        offersBlocked[0] = false;
+        assertThat(waitForStatus(status -> status.getPendingShardCount() == 0).getOutvotedReplicaCount())
+                .isEqualTo(1);
+        assertAllReplicasHold(expected);
+    }
+
+    @Test
+    void twoOfFiveReplicasAreRebuiltOneAfterTheOther() {
+        startCluster(5, FULL_PAGE_BYTES);
+        Map<String, String> expected = readRows(getLeader());
+        changeRow(getLeader(), 1);
+        changeRow(getFollowers().get(0), 1);
+        requestScrub();
+
+        waitUntilRebuiltOneAtATime(expected);
+        assertThat(waitForStatus(status -> status.getPendingShardCount() == 0).getOutvotedReplicaCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void withoutAMajorityNothingIsDiscardedAndStatusSaysSoUntilACleanPass() {
+        startCluster(3, FULL_PAGE_BYTES);
+        List<SimulatedNode> followers = getFollowers();
+        changeRow(followers.get(0), 1);
+        changeRow(followers.get(1), 2);
+        List<Map<String, String>> rows =
+                getServers().stream().map(ScrubTest::readRows).toList();
+
+        ScrubStatus conflict = runScrub();
+        assertThat(conflict.getConflictingShardCount()).isEqualTo(1);
+        assertThat(conflict.getProblemsList()).singleElement().asString().contains("shard 0", "without a majority");
+        assertThat(getServers().stream().map(ScrubTest::readRows)).containsExactlyElementsOf(rows);
+
+        followers.get(0).replaceDisk(new FakeDisk(cluster.getScheduler()));
+        simulation.startCluster();
+        assertThat(runScrub().getProblemsList()).isEmpty();
+        assertAllReplicasHold(readRows(getLeader()));
+    }
+
+    @Test
+    void passWaitsForAnAbsentReplicaAndSurvivesItsLeader() {
+        startCluster(3, SMALL_PAGE_BYTES);
+        requestScrub();
+        simulation.waitUntil("a step ended", () -> getProgress().getRequested());
+        SimulatedNode leader = getLeader();
+        leader.getProcess().crash();
+        cluster.getScheduler().runFor(10_000);
+
+        ScrubProgress interrupted = getProgress();
+        assertThat(interrupted.getRequested()).isTrue();
+        leader.start();
+        simulation.waitUntil(
+                "the pass ended",
+                () -> cluster.findShardLeader(0).isPresent() && !getProgress().getRequested());
+        assertThat(getProgress().getStartTimeUs()).isEqualTo(interrupted.getStartTimeUs());
+    }
+
+    @Test
+    void scrubFindsADamagedFileThatNoReadMeets() {
+        startCluster(3, FULL_PAGE_BYTES);
+        Map<String, String> expected = readRows(getLeader());
+        damageRow(getFollowers().get(0), 5);
+
+        runScrub();
+        assertAllReplicasHold(expected);
+    }
+
+    /** The reads that meet the damage fill the server's limit of store reads, so a leak would block all later ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void readsThatMeetDamageAreAnsweredByAPeer(int roundCount) {
+        startCluster(3, FULL_PAGE_BYTES);
+        Map<String, String> expected = readRows(getLeader());
+        SimulatedNode preferredLeader = getLeader();
+        for (int round = 0; round < roundCount; round++) {
+            List<byte[]> keys = listRowKeys(preferredLeader);
+            preferredLeader.getDisk().corruptRange(KeyRange.createClosed(keys.get(0), keys.get(KEY_COUNT - 1)));
+            assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                    .noneMatch(DataResult::isFailure);
+            simulation.waitUntil(
+                    "it led again", () -> cluster.findShardLeader(0).equals(Optional.of(preferredLeader)));
+        }
+
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
+        assertThat(getLeader()).isSameAs(preferredLeader);
+        assertAllReplicasHold(expected);
+    }
+
+    @Test
+    void entryWhoseReadMeetsDamageIsTakenFromASnapshot() {
+        startCluster(3, FULL_PAGE_BYTES);
+        getFollowers().forEach(node -> damageRow(node, node.getId()));
+
+        assertThat(simulation.runOperations(OperationType.DELETE, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
+        simulation.waitUntil(
+                "both met the damage",
+                () -> getFollowers().stream()
+                        .allMatch(node -> !node.getRaftHost().describeRebuilds().isEmpty()));
+        simulation.waitUntil(
+                "both were rebuilt",
+                () -> getServers().stream()
+                        .allMatch(node -> node.getRaftHost().describeRebuilds().isEmpty()));
+        assertAllReplicasHold(Map.of());
+    }
+
+    @Test
+    void twoDamagedReplicasNeverLackTheirStateTogether() {
+        startCluster(3, FULL_PAGE_BYTES);
+        Map<String, String> expected = readRows(getLeader());
+        damageRow(getLeader(), 1);
+        damageRow(getFollowers().get(0), 2);
+        requestScrub();
+
+        waitUntilRebuiltOneAtATime(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void replicasWithoutAnUndamagedPeerKeepTheirStateAndSaySo(int replicaCount) {
+        startCluster(replicaCount, FULL_PAGE_BYTES);
+        getServers().forEach(node -> damageRow(node, 1));
+
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                .anyMatch(DataResult::isFailure)
+                .noneMatch(result -> result.status() == DataResult.Status.NO_MATCH);
+        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() > 0).getProblemsList())
+                .isNotEmpty();
+        assertThat(getServers()).allMatch(node -> node.isRunning() && node.findShardState(0) != null);
+    }
+
+    private void startCluster(int replicaCount, int pageBytes) {
+        simulation = new Simulation(
+                1,
+                new ClusterShape(
+                        3, replicaCount, 1, replicaCount, 8, 1, 4, false, pageBytes, 4_096, RaftOptions.DEFAULT),
+                RuleSet.PRODUCTION,
+                KEY_COUNT);
+        cluster = simulation.getCluster();
+        simulation.startCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        simulation.waitUntil(
+                "every replica applied the writes",
+                () -> getServers().stream().allMatch(node -> listRowKeys(node).size() == KEY_COUNT));
+    }
+
+    private void requestScrub() {
+        simulation.requireOutcome(
+                Command.newBuilder()
+                        .setId("scrub-" + ++scrubCount)
+                        .setStartScrub(StartScrubCommand.getDefaultInstance())
+                        .build(),
+                OUTCOME_STATUS_OK);
+    }
+
+    private ScrubStatus runScrub() {
+        requestScrub();
+        return waitForStatus(status -> status.getPendingShardCount() == 0);
+    }
+
+    private ScrubStatus waitForStatus(Predicate<ScrubStatus> condition) {
+        simulation.waitWhile(() -> Optional.of(simulation.readStatus().getScrub())
+                .filter(condition.negate())
+                .map(String::valueOf));
+        return simulation.readStatus().getScrub();
+    }
+
+    private void waitUntilRebuiltOneAtATime(Map<String, String> expected) {
+        List<SimulatedNode> rebuiltNodes = new ArrayList<>();
+        simulation.waitUntil("two replicas were rebuilt", () -> {
+            List<SimulatedNode> stateless = getServers().stream()
+                    .filter(node -> node.findShardState(0) == null)
+                    .toList();
+            assertThat(stateless).hasSizeLessThan(2);
+            stateless.stream().filter(node -> !rebuiltNodes.contains(node)).forEach(rebuiltNodes::add);
+            return rebuiltNodes.size() == 2 && stateless.isEmpty();
+        });
+        assertAllReplicasHold(expected);
+    }
+
+    private void assertAllReplicasHold(Map<String, String> expected) {
+        assertThat(getServers()).allSatisfy(node -> assertThat(readRows(node)).isEqualTo(expected));
+        simulation.checkHistory();
+    }
+
+    private static void changeRow(SimulatedNode node, int value) {
+        node.getStateStore().put(listRowKeys(node).get(0), new byte[] {(byte) value});
+    }
+
+    private static void damageRow(SimulatedNode node, int index) {
+        byte[] key = listRowKeys(node).get(index);
+        node.getDisk().corruptRange(KeyRange.createClosed(key, key));
+    }
+
+    private static List<byte[]> listRowKeys(SimulatedNode node) {
+        return readRows(node).keySet().stream().map(HexFormat.of()::parseHex).toList();
+    }
+
+    /** Returns the stored keys and values in hex. It throws if a damaged range remains. */
+    private static Map<String, String> readRows(SimulatedNode node) {
+        Map<String, String> rows = new TreeMap<>();
+        KeyRange range = RaftHost.getGroupRange(0);
+        node.getStateStore().scan(range.start(), range.end(), (key, value) -> {
+            if (KeySpace.containsKey(key)) {
+                rows.put(HexFormat.of().formatHex(key), HexFormat.of().formatHex(value));
+            }
+            return true;
+        });
+        return rows;
+    }
+
+    private ScrubProgress getProgress() {
+        return Objects.requireNonNull(getLeader().findShardState(0)).getScrub();
+    }
+
+    private SimulatedNode getLeader() {
+        return cluster.findShardLeader(0).orElseThrow();
+    }
+
+    private List<SimulatedNode> getFollowers() {
+        return getServers().stream().filter(node -> !node.equals(getLeader())).toList();
+    }
+
+    private List<SimulatedNode> getServers() {
+        return cluster.getMembers().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
+    }
+
+    private enum Divergence {
+        CHANGED,
+        MISSING,
+        EXTRA
+    }
+}
