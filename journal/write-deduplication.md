@@ -26,7 +26,7 @@ freeze, and travelled. The cost is one more round trip for a client that has not
 
 Above 4,096 sessions or 131,072 records a shard evicts its least recently used session, and stores only a floor above all of that
 session's writes. Those floors do not travel. Instead the shard raises an `eviction_bound`, which does. A retry gets `UNKNOWN` if an
-earlier attempt may have been applied, it began before the move, and it began below that bound.
+earlier attempt may have been applied, it began before the move, and it began below that bound. [session-floors.md](session-floors.md) bounds the floors themselves.
 
 ## Chains of `SET`s
 

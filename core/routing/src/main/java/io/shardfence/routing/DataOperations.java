@@ -41,6 +41,7 @@ final class DataOperations {
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_OVERLOAD_RETRIES = 3;
     private static final long OVERLOAD_BACKOFF_MS = 20;
+    private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
     private static final DataResult SHED_RESULT =
             DataResult.createFailure(Status.OVERLOADED, "the key's server cannot keep up");
 
@@ -59,6 +60,7 @@ final class DataOperations {
 
     private long nextSequence = 1;
     private LongConsumer writeLatencyListener = latencyMs -> {};
+    private long epoch = 1;
     private long pendingBytes;
     private boolean sweepScheduled;
 
@@ -118,6 +120,7 @@ final class DataOperations {
                 continue;
             }
             routes.observeMapVersion(result.getMapVersion());
+            epoch = Math.max(epoch, result.getMinEpoch());
             PendingOperation operation = pending.get(result.getSequence());
             if (operation != null) {
                 onResult(peer, operation, result, nowMs);
@@ -198,6 +201,7 @@ final class DataOperations {
     private void startOperation(PendingOperation operation) {
         operation.sequence = nextSequence++;
         operation.firstMapVersion = routes.getMapVersion();
+        operation.epoch = epoch;
         SetChains.onStarted(operation);
         pending.put(operation.sequence, operation);
         sendAttempt(operation, env.scheduler().getNowMs());
@@ -231,6 +235,10 @@ final class DataOperations {
                                     ? ClientProbe.AMBIGUOUS_WRITE_RETRIED
                                     : ClientProbe.AMBIGUOUS_WRITE_FOLLOWED_CHUNK);
         }
+        boolean ambiguous = operation.ambiguousAttemptCount > 0 || SetChains.hasSuccessor(operation);
+        if (!ambiguous) {
+            operation.epoch = epoch;
+        }
         operation.attempt++;
         operation.shard = shard;
         operation.node = node;
@@ -250,7 +258,8 @@ final class DataOperations {
                         .setAttempt(operation.attempt)
                         .setMapVersion(routes.getMapVersion())
                         .setFirstMapVersion(operation.firstMapVersion)
-                        .setAmbiguous(operation.ambiguousAttemptCount > 0 || SetChains.hasSuccessor(operation))
+                        .setAmbiguous(ambiguous)
+                        .setEpoch(operation.epoch)
                         .setMaxValueBytes(operation.maxValueBytes)
                         .setChainStart(SetChains.getChainStart(operation))
                         .build());
@@ -294,6 +303,7 @@ final class DataOperations {
                 env.tracer().hitProbe(ClientProbe.STALE_MAP_VERSION_RETRIED);
                 retryOperation(operation, "has a newer map version", 0, nowMs);
             }
+            case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);
             case RESULT_CODE_UNAVAILABLE -> {
                 routes.onChunkFrozen(operation.position);
                 retryOperation(
@@ -318,8 +328,19 @@ final class DataOperations {
             case RESULT_CODE_INVALID -> failOperation(operation, Status.INVALID, "refused the request as invalid");
             default -> {
                 operation.ambiguousAttemptCount++;
-                failOperation(operation, Status.UNAVAILABLE, "can no longer tell whether an attempt was applied");
+                failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);
             }
+        }
+    }
+
+    /** A SET with a successor keeps its epoch, and so succeeds only by being superseded. */
+    private void onStaleEpoch(PendingOperation operation, long nowMs) {
+        if (operation.mayBeApplied()) {
+            env.tracer().hitProbe(ClientProbe.STALE_EPOCH_ENDED_WRITE);
+            failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);
+        } else {
+            env.tracer().hitProbe(ClientProbe.STALE_EPOCH_RETRIED);
+            retryOperation(operation, "has begun a newer epoch", 0, nowMs);
         }
     }
 

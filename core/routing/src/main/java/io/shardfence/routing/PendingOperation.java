@@ -34,6 +34,7 @@ final class PendingOperation {
 
     SetChains.@Nullable Chain chain;
     long firstMapVersion;
+    long epoch;
     long firstSentMs;
     /** The attempts before the current one that may have been applied. */
     int ambiguousAttemptCount;

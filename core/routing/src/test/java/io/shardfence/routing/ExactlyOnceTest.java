@@ -6,6 +6,7 @@ import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_NOT_LEADER;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_NO_MATCH;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OK;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OVERLOADED;
+import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_STALE_EPOCH;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_STALE_MAP_VERSION;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_UNKNOWN;
@@ -205,6 +206,35 @@ class ExactlyOnceTest {
 
         cluster.writeKey("key");
         assertThat(cluster.takeOperation().message().getChainStart()).isZero();
+    }
+
+    @Test
+    void onlyAWriteThatWasNeverAppliedAdoptsANewerEpoch() {
+        cluster.writeKey("key");
+        Sent<Operation> first = cluster.takeOperation();
+        assertThat(first.message().getEpoch()).isEqualTo(1);
+        cluster.sendResult(first, createResult(RESULT_CODE_STALE_EPOCH).setMinEpoch(5));
+        Sent<Operation> second = cluster.takeOperation();
+        assertThat(second.message().getEpoch()).isEqualTo(5);
+
+        cluster.sendResult(second, createResult(RESULT_CODE_LEADERSHIP_LOST).setMinEpoch(6));
+        Sent<Operation> third = cluster.takeOperation();
+        assertThat(third.message().getEpoch()).isEqualTo(5);
+        cluster.sendResult(third, createResult(RESULT_CODE_STALE_EPOCH).setMinEpoch(6));
+        assertThat(cluster.results).extracting(DataResult::status).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void setWithASuccessorKeepsItsEpoch() {
+        cluster.writeKey("key");
+        Sent<Operation> first = cluster.takeOperation();
+        cluster.writeKey("key");
+        Sent<Operation> second = cluster.takeOperation();
+
+        cluster.sendResult(first, createResult(RESULT_CODE_STALE_EPOCH).setMinEpoch(5));
+        assertThat(cluster.takeOperation().message().getEpoch()).isEqualTo(1);
+        cluster.sendResult(second, createResult(RESULT_CODE_STALE_EPOCH).setMinEpoch(5));
+        assertThat(cluster.takeOperation().message().getEpoch()).isEqualTo(5);
     }
 
     private void expectAmbiguousRetry() {

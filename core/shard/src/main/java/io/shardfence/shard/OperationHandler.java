@@ -296,7 +296,10 @@ final class OperationHandler {
     }
 
     private Result.Builder createResult(ResultCode code) {
-        Result.Builder result = Result.newBuilder().setCode(code).setMapVersion(state.getMapVersion());
+        Result.Builder result = Result.newBuilder()
+                .setCode(code)
+                .setMapVersion(state.getMapVersion())
+                .setMinEpoch(state.getMinEpoch());
         return replica.isLeader() ? result : result.setLeaderNode(replica.getLeader());
     }
 

@@ -1,8 +1,6 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.CopyDirective;
-import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ShardEntry;
@@ -24,16 +22,6 @@ public final class EntryReads {
         for (Operation write : entry.getWrites().getOperationsList()) {
             collectWriteReads(write, keys);
         }
-        for (CopyDirective listed : entry.getDirective().getCopiesList()) {
-            Copy copy = listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED
-                    ? state.copies.findById(listed.getCopyId())
-                    : null;
-            if (copy != null) {
-                copy.prepare
-                        .getWriteRecordsList()
-                        .forEach(record -> state.writeRecords.collectRead(record.getSession(), keys));
-            }
-        }
         if (keys.isEmpty()) {
             onReady.run();
             return;
@@ -46,7 +34,6 @@ public final class EntryReads {
     }
 
     private void collectWriteReads(Operation write, List<byte[]> keys) {
-        state.writeRecords.collectRead(write.getSession(), keys);
         if (write.getKind() == OperationKind.OPERATION_KIND_LOAD) {
             BulkLoad.decodeRows(write.getValue()).forEach(row -> collectRowRead(row.getKey(), keys));
         } else if (write.getKind() != OperationKind.OPERATION_KIND_SET) {

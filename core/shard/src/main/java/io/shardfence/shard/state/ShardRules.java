@@ -48,6 +48,11 @@ public class ShardRules {
         return 4096;
     }
 
+    /** Returns how many evicted sessions keep their floors, at about 32 bytes of memory each. Past that all are dropped. */
+    public int getMaxSessionFloorCount() {
+        return 16_384;
+    }
+
     /** Returns the size from which a copy travels as table files. A smaller one is faster in the log. */
     public long getMinTableCopyBytes() {
         return 1 << 20;

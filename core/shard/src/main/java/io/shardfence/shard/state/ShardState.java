@@ -33,6 +33,7 @@ public final class ShardState {
     final Copies copies = new Copies();
     final ChangedKeys changedKeys;
     final WriteRecords writeRecords;
+    private final SessionFloors sessionFloors;
     long mapVersion;
     private long byteCount;
     private Directive fence;
@@ -54,7 +55,8 @@ public final class ShardState {
         rows = new RowStore(store, samples, prefetched);
         changedKeys = new ChangedKeys(store);
         savedEvictionBound = checkpoint.getEvictionBound();
-        writeRecords = new WriteRecords(store, prefetched, savedEvictionBound, rules.getMaxSessionCount());
+        sessionFloors = new SessionFloors(store, env.tracer(), rules.getMaxSessionFloorCount());
+        writeRecords = new WriteRecords(store, sessionFloors, savedEvictionBound, rules.getMaxSessionCount());
         for (Extent extent : ownership.getOwnedExtents(0, Integer.MAX_VALUE)) {
             byteCount += samples.sumBytes(extent.start(), extent.end());
         }
@@ -136,6 +138,11 @@ public final class ShardState {
     /** Returns the highest map version of any commit applied here. */
     public long getMapVersion() {
         return mapVersion;
+    }
+
+    /** Returns the lowest epoch of a write that may still be applied. */
+    public long getMinEpoch() {
+        return sessionFloors.getMinEpoch();
     }
 
     /** The restore fence: an unfinished restore excludes everyone else, and one that has ended is excluded itself. */

@@ -10,10 +10,11 @@ import java.nio.ByteBuffer;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next five tables. The store splits its files by a key's first five bytes here, so they share those. */
+    /** Precedes the next six tables. The store splits its files by a key's first five bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
+    static final byte[] EPOCHS = allocateMetadataKey((byte) 'e', 0).array();
     static final byte EXTENT = 'o';
     static final byte SAMPLE = 'z';
     static final byte SESSION = 'w';
@@ -94,11 +95,15 @@ final class StoreKeys {
         return allocateMetadataKey(table, Long.BYTES).putLong(session).array();
     }
 
-    static void scanTable(StoreReader store, byte table, StoreReader.Visitor visitor) {
-        store.scan(
+    static KeyRange encodeTable(byte table) {
+        return new KeyRange(
                 allocateMetadataKey(table, 0).array(),
-                allocateMetadataKey((byte) (table + 1), 0).array(),
-                visitor);
+                allocateMetadataKey((byte) (table + 1), 0).array());
+    }
+
+    static void scanTable(StoreReader store, byte table, StoreReader.Visitor visitor) {
+        KeyRange range = encodeTable(table);
+        store.scan(range.start(), range.end(), visitor);
     }
 
     static void scanIndexedTable(StoreReader store, byte table, IndexedVisitor visitor) {

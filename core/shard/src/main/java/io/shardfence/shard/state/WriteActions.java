@@ -38,7 +38,7 @@ public final class WriteActions {
                     ? BulkLoad.insertRows(state, write)
                     : changeRow(write, row, extent, copy);
             state.writeRecords.add(write, row.chunk(), code);
-        } else {
+        } else if (code != ResultCode.RESULT_CODE_STALE_EPOCH) {
             state.env.tracer().hitProbe(ShardProbe.DUPLICATE_WRITE_SUPPRESSED);
         }
         state.writeRecords.enforceLimits();

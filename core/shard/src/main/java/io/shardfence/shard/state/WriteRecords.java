@@ -10,7 +10,6 @@ import io.shardfence.protocol.wire.WriteRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +22,7 @@ final class WriteRecords {
     private static final int MAX_RECORD_COUNT = 1 << 17;
 
     private final KeyValueStore store;
-    private final PrefetchedValues prefetched;
+    private final SessionFloors floors;
     private final int maxSessionCount;
     /** Least recently used first. */
     private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
@@ -32,12 +31,10 @@ final class WriteRecords {
     private int recordCount;
     private long evictionBound;
     private long useCount;
-    /** Whether the store may hold the floor of an evicted session. */
-    private boolean hasStoredFloors;
 
-    WriteRecords(KeyValueStore store, PrefetchedValues prefetched, long evictionBound, int maxSessionCount) {
+    WriteRecords(KeyValueStore store, SessionFloors floors, long evictionBound, int maxSessionCount) {
         this.store = store;
-        this.prefetched = prefetched;
+        this.floors = floors;
         this.maxSessionCount = maxSessionCount;
         this.evictionBound = evictionBound;
         List<StoredSession> storedSessions = new ArrayList<>();
@@ -53,35 +50,21 @@ final class WriteRecords {
             useCount = stored.getLastUse();
             session.lastUse = useCount;
         }
-        StoreKeys.scanTable(store, StoreKeys.SESSION_FLOOR, (key, value) -> {
-            hasStoredFloors = true;
-            return false;
-        });
     }
 
     long getEvictionBound() {
         return evictionBound;
     }
 
-    /** Adds to {@code keys} what the next use of a session needs from the store. */
-    void collectRead(long sessionId, List<byte[]> keys) {
-        if (!sessions.containsKey(sessionId)) {
-            byte[] key = StoreKeys.encodeSession(StoreKeys.SESSION_FLOOR, sessionId);
-            if (hasStoredFloors) {
-                keys.add(key);
-            } else {
-                prefetched.putValue(key, null);
-            }
-        }
-    }
-
     /**
      * Returns the result of an earlier attempt at {@code write}, UNKNOWN if there may have been one whose record is gone,
-     * OK if a later SET of its chain has superseded it, or else null. The shard acquired the write's chunk at
+     * OK if a later SET of its chain has superseded it, STALE_EPOCH if a dropped floor may have covered it, or else null.
+     * The shard acquired the write's chunk at
      * {@code acquiredMapVersion}.
      */
     @Nullable
     ResultCode findResult(Operation write, long acquiredMapVersion) {
+        floors.recordEpoch(write.getEpoch());
         Session session = loadSession(write.getSession());
         session.floor = Math.max(session.floor, write.getSequenceFloor());
         while (!session.records.isEmpty() && session.records.firstKey() < session.floor) {
@@ -99,7 +82,10 @@ final class WriteRecords {
             return ResultCode.RESULT_CODE_UNKNOWN;
         }
         long chainStart = write.getChainStart() == 0 ? write.getSequence() : write.getChainStart();
-        return write.getSequence() < session.chainEnds.get(chainStart) ? ResultCode.RESULT_CODE_OK : null;
+        if (write.getSequence() < session.chainEnds.get(chainStart)) {
+            return ResultCode.RESULT_CODE_OK;
+        }
+        return write.getEpoch() < floors.getMinEpoch() ? ResultCode.RESULT_CODE_STALE_EPOCH : null;
     }
 
     void add(Operation write, int chunk, ResultCode code) {
@@ -114,7 +100,7 @@ final class WriteRecords {
     }
 
     void exportRecords(IntPredicate containsChunk, PrepareMove.Builder prepare) {
-        prepare.setEvictionBound(evictionBound);
+        prepare.setEvictionBound(evictionBound).setMaxEpoch(floors.getMaxEpoch());
         for (Session session : sessions.values()) {
             for (WriteRecord record : session.records.values()) {
                 if (containsChunk.test(record.getChunk())) {
@@ -126,6 +112,7 @@ final class WriteRecords {
 
     void importRecords(PrepareMove prepare) {
         evictionBound = Math.max(evictionBound, prepare.getEvictionBound());
+        floors.recordEpoch(prepare.getMaxEpoch());
         prepare.getWriteRecordsList().forEach(this::insertRecord);
     }
 
@@ -140,13 +127,9 @@ final class WriteRecords {
             }
             recordCount -= session.records.size();
             dirtySessions.add(sessionId);
-            byte[] key = StoreKeys.encodeSession(StoreKeys.SESSION_FLOOR, sessionId);
-            byte[] floor =
-                    ByteBuffer.allocate(Long.BYTES).putLong(session.floor).array();
-            store.put(key, floor);
-            prefetched.putValue(key, floor);
-            hasStoredFloors = true;
+            floors.putFloor(sessionId, session.floor);
         }
+        floors.enforceLimit();
     }
 
     void saveChanges() {
@@ -186,9 +169,7 @@ final class WriteRecords {
     private Session loadSession(long sessionId) {
         Session session = sessions.getAndMoveToLast(sessionId);
         if (session == null) {
-            byte[] evictedFloor = prefetched.getValue(StoreKeys.encodeSession(StoreKeys.SESSION_FLOOR, sessionId));
-            session = new Session(
-                    evictedFloor == null ? 0 : ByteBuffer.wrap(evictedFloor).getLong());
+            session = new Session(floors.getFloor(sessionId));
             sessions.put(sessionId, session);
         }
         session.lastUse = ++useCount;

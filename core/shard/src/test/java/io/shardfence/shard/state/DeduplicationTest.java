@@ -5,11 +5,12 @@ import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_UNKNOWN;
 import static io.shardfence.shard.state.ScriptedShard.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ResultCode;
-import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -146,8 +147,8 @@ class DeduplicationTest {
 
     @Test
     void importOfALowerEvictionBoundKeepsTheHigherOne() {
-        WriteRecords records = new WriteRecords(recipient.state.store, new PrefetchedValues(), 6, 2);
-        records.collectRead(first.getSession(), new ArrayList<>());
+        KeyValueStore store = recipient.state.store;
+        WriteRecords records = new WriteRecords(store, new SessionFloors(store, Tracer.NONE, 2), 6, 2);
 
         records.importRecords(PrepareMove.newBuilder().setEvictionBound(1).build());
 

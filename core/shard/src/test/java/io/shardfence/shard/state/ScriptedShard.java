@@ -28,6 +28,7 @@ import java.util.List;
 /** A shard's state machine, to which a test applies entries directly. Shard 0 begins with all chunks. */
 public final class ScriptedShard {
     static final int CHUNK_COUNT = 4;
+    static final int MAX_FLOOR_COUNT = 8;
     static final ChunkRange ALL_CHUNKS = ChunkSpace.createRange(0, CHUNK_COUNT);
 
     private static final long TIMEOUT_MS = 10_000;
@@ -199,6 +200,11 @@ public final class ScriptedShard {
             @Override
             public int getMaxSessionCount() {
                 return 2;
+            }
+
+            @Override
+            public int getMaxSessionFloorCount() {
+                return MAX_FLOOR_COUNT;
             }
         };
         return new ShardState(shard, store, twoSessions, env);

@@ -6,6 +6,8 @@ import io.shardfence.shard.state.ShardRules;
 public class ShapedShardRules extends ShardRules {
     public static final long SHORT_SCRUB_PERIOD_MS = 3_000;
 
+    private static final int SMALL_SESSION_FLOOR_COUNT = 2;
+
     private final ClusterShape shape;
 
     public ShapedShardRules(ClusterShape shape) {
@@ -15,6 +17,11 @@ public class ShapedShardRules extends ShardRules {
     @Override
     public int getMaxSessionCount() {
         return shape.maxSessionCount();
+    }
+
+    @Override
+    public int getMaxSessionFloorCount() {
+        return shape.maxSessionCount() == 1 ? SMALL_SESSION_FLOOR_COUNT : super.getMaxSessionFloorCount();
     }
 
     @Override
