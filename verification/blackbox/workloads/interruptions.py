@@ -9,6 +9,7 @@ from typing import Any
 
 from blackbox.clients.cli import PROCESS_TIMEOUT_S
 from blackbox.clients.cluster_file import ClusterFile
+from blackbox.clients.http_api import HttpApi
 from blackbox.clients.resp import RespConnection
 from blackbox.session import Session
 from blackbox.workloads.backups import BackupOperator
@@ -54,9 +55,10 @@ def get_server_ids(session: Session, target: Path) -> list[int]:
     return [node["pid"] for node in nodes if node["role"] == "server" and node["pid"]]
 
 
-def get_byte_count(session: Session, cluster: ClusterFile) -> int:
-    reply: Any = session.cli.require_success("shard", "list", "--cluster", cluster.path).reply
-    return sum(shard["byte_count"] for shard in reply["shards"])
+def get_byte_count(cluster: ClusterFile) -> int:
+    """Uses HTTP, because a restore can load most of its rows while the command line starts."""
+    code, reply = HttpApi(cluster).send_request(cluster.get_nodes("coordinator")[0], "/v1/shards")
+    return sum(shard["byte_count"] for shard in reply["shards"]) if code == 200 and reply else 0
 
 
 def check_partial_cluster(session: Session, cluster: ClusterFile, backed_up_keys: list[str]) -> None:
@@ -66,7 +68,7 @@ def check_partial_cluster(session: Session, cluster: ClusterFile, backed_up_keys
     connection.close()
     session.record.add_expectation("interruption", "keys that read as missing during a restore", missing_keys, [])
     status: Any = session.cli.require_success("status", "--cluster", cluster.path).reply
-    print(f"interrupted restore: {status['restore']['state']}, with {get_byte_count(session, cluster)} bytes")
+    print(f"interrupted restore: {status['restore']['state']}, with {get_byte_count(cluster)} bytes")
     if status["restore"]["state"] == "unfinished":
         result = session.cli.run_command("backup", "--output", session.directory / "partial", "--cluster", cluster.path)
         session.record.add_expectation("interruption", f"exit code of backup: {result}", result.exit_code, 3)
@@ -81,7 +83,7 @@ def resume_restore(backups: BackupOperator, target: Path) -> None:
     sampled_keys = session.create_random("restore").choices(sorted(expected_rows), k=100)
     server_ids = get_server_ids(session, target)
     with cli.start_command(*restore) as process:
-        while process.poll() is None and not get_byte_count(session, cluster):
+        while process.poll() is None and not get_byte_count(cluster):
             time.sleep(POLL_INTERVAL_S)
     kill_nodes(session, target, server_ids[-1:])
     check_partial_cluster(session, cluster, sampled_keys)
