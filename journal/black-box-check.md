@@ -57,3 +57,25 @@ With four scenarios on 8 cores the answers were right too, but a recovery took u
   retried in order too. With paced streams on short-lived keys, `short` reported 63 and 65 wrong keys in two runs.
 - The first interrupted restore had already loaded every row, because the probe looked only at the first page of a `SCAN`. It now
   polls 100 random keys, and 7 to 20% of the rows were loaded at the kill.
+
+## Dense data
+
+**Problem.** Copies and snapshots now travel as table files, but every scenario except `bulk` had a few MiB of rows, and all values
+compressed well. Reads also reach only leaders, so a follower with wrong rows could go unnoticed.
+
+| Decision | Reason |
+|---|---|
+| Faults wait for the metric `table_fetches` or for received bytes | A fault at a random time mostly meets an idle link. |
+| Most rows are cold | An overwrite would repair a row that a transfer had lost. |
+| Each server is made to lead every shard by killing its peers in turn | The first form paused them in turn, so that one would lag. It needed 38 rounds for 11 reads, and once never got two shards to lead. A paused process probably catches up from its socket buffers. Kills needed 21 rounds for 6 reads, but took 28 s at most instead of 42 s, and covered every shard. |
+| `dense-short` is not in `scripts/test` | It took 72 and 120 s. |
+
+A planted bug that deleted one shard's rows on a rebuilt replica gave 368 violations of `linearizability`. An earlier one, which skipped a fifth of
+a snapshot's later tables, passed `dense-short`: there 8 of 9 tables are the first of their shard, so it probably never ran.
+
+| Seen | Result |
+|---|---|
+| In `dense-membership`, every backup exited 75 on a healthy cluster | Once all first servers of a shard were replaced, the cluster file listed no replica of it, and a new client never fetched the topology. Release 0.2.0 has the same code. `membership` replaces too few servers to reach it. Fixed, with a test in `RoutingTest`. |
+| A rebuild of 64 MiB took 50 s, and a follower was unusable for 47 s after a short pause | On a busy machine the pacer fell to 1.4 MiB/s, also for work that restores a spare replica. That work now has a higher minimum rate. |
+| During an unfinished restore, `status` said "5 of 5 shards serving" | It now says 0. |
+| `full-disk` timed out waiting for a node to exit | A node now survives a full disk. The scenario requires that it stays up, fails `health`, and recovers without a restart. |

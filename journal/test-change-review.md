@@ -85,3 +85,28 @@ One workload's figures are no longer comparable with its earlier ones.
 | `DeterminismRulesTest` allows `MessageDigest`. | **A valid exception** for a pure function. The rest of `java.security` stays forbidden. |
 | One `MATCH` expectation is reversed. | **A valid correction** to Redis's behavior ([assumptions.md](assumptions.md)). |
 | The black-box check times each reply of a pipeline, treats a snapshot as one instant, and gains workloads and faults. | **Stricter.** The new pipelines' keys skip the check `linearizability`, but meet `order`, which also requires each client's order. |
+
+## From release 0.2.0 to 0.3.0
+
+**Method.** A model that wrote none of the changes read the diff of every modified or deleted test, of the simulator, the checker, the model's
+properties and the black-box check. The verdicts are reasoning from the diffs. The fakes' own code was not read.
+
+**Result.** No liveness timeout was raised and no seed was dropped. One check had become weaker, and was restored.
+
+| Change | Verdict |
+|---|---|
+| The black-box restore is interrupted when `shard list` shows bytes, since reads are now refused | **Weaker, restored.** The command line starts so slowly that one run had loaded 128 MB at the kill. It now polls over HTTP. |
+| Receipts have no checksum: `MoveActionsTest`, the model's `hasMatchingReceipts` | **A deleted mechanism.** `CopiedRows` compares the rows themselves in the simulator. The product keeps checksums of batches and files, but no longer compares a copy with its donor at the commit. The leader of 0.2.0 logged no commit with unequal checksums, so old logs replay unchanged. |
+| `FullSizeScenariosTest` accepts blockers on shards with two replicas among the cut servers | **A valid correction.** Those are cut off too, and the cut shard must still be named. Its final reshard and abort drop the copies that a stop now keeps; the check for leftover rows is unchanged. |
+| `LivenessPhase` finishes kept copies before it requires quiescence | **As strict**, for the same reason. |
+| `CounterexampleReplay` asks the deposed leader for the outcome instead of retrying | **As strict.** A retry now always passes through the log, and the race must still be found. |
+| `RegressionTest` and `NetworkFaults` also drop relayed heartbeats | **Needed.** The relay would otherwise undo the fault. |
+| `RandomFaultRun` and `WrongDisks` count a disk as wrong until it is rebuilt | **As strict on the promise**, which ends when the replica has caught up. The runs also gained paused applying, write stalls, requested rebuilds and lost files. |
+| One seed in 29 restores instead of running the ordinary workload; a start of the default hold is a plain start | **Slightly less of the old coverage.** `HoldActionsTest` covers `--all`. |
+| `SnapshotTest`, `UncommittedSuffixTest`, `KnownRaftFaultsTest`, `StatusTruthTest` | **As strict or stricter** on the new protocol. Late messages may now abandon no transfer, where three were expected. |
+| `SegmentedLogStoreTest` waits for the same segment count | **As strict on size.** Relocation is now asynchronous. |
+| `StateStoreContractTest` runs `RandomStoreRun`; `BackgroundWorkTest` checks uncommitted writes | **The new contract**, in which any committed batch may be durable. |
+| `RecoveryTest`, `BalancerTest`, `OpenApiTest`, `BackupRestoreTest`, `SystemdUnitTest`, `AdminRequestsTest`, `WebPageTest`, `DataDirectoryTest` | **As strict or stricter.** Fields, wording or routes changed. |
+| `AdminRoutesTest` exempts `step_down` and `trust_disks` | **Valid.** They are new audit records, not requests. |
+| Deleted: `CopyAdmissionTest`, `CopyWindowTest`, `GarbageCollectorTest`, `RowDigestCacheTest`, `DiskSpaceGuardTest`, the RocksDB log's cases, two cases of `MoveTest`, one of `ShardReplicaTest`, the exchange cases of the state store | **Deleted mechanisms.** `PacingTest`, `SpaceReclamationTest` and `ByteSampleTest` test their successors. |
+| The black-box `full-disk` expects a node to stay up | **A changed promise**, rewritten by the reviewer, so it has had no second review. |
