@@ -25,7 +25,8 @@ has room 45 ms; the first run took 70 to 110 ms each. A stop can wait that long.
 Weights are a preference; 85%, 90% and 95% are guards on the reported disk. The gap between taking (85%) and shedding (90%) keeps the two from alternating.
 
 Bytes on their way are the shards' reported bytes and incoming copies, less the rows in the server's own heartbeat. That one difference covers new replicas, lagging
-ones and the heartbeat's age. The first version ignored its negative side: moves that ended between two heartbeats left no trace, and a server that had to shed 100 MiB shed 1,140.
+ones and the heartbeat's age. The first version ignored its negative side: moves that ended between two heartbeats left no trace, and a server that had to shed 100 MiB shed 1,140. With real shards a server at 97% still
+shed 44% of its rows, because its store frees space seconds after a move. The excess is now measured once, and again 10 s after the last of its moves.
 
 A job's refusal depends on reports, which only the leader has. The leader puts its verdict in the log entry, so that replicas agree and a retry gets the same outcome.
 

@@ -22,15 +22,25 @@ final class ChunkRepair {
     /** Each chunk costs a scan of the shards, and a stop must not wait for many of those. */
     private static final int MAX_CHUNKS_PER_TICK = 64;
 
+    /** The store frees the space of moved rows within this time. Until then the disk would call for further moves. */
+    private static final long RECLAIM_DELAY_MS = 10_000;
+
     private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
     /** For each rule, the shards outside it that own some of its chunks. A rule without any is checked no further. */
     private final Map<PlacementRules.Rule, IntList> violatorsByRule = new LinkedHashMap<>();
 
+    private final Map<Integer, Shedding> sheddingByServer = new LinkedHashMap<>();
     private List<PlacementRules.Rule> checkedRules = List.of();
     private long checkedTopologyVersion;
     private int remainingChunkCount;
+
+    /** One measurement of a server's excess, which its moves pay off. */
+    private static final class Shedding {
+        long remainingBytes;
+        long expiryMs;
+    }
 
     ChunkRepair(LeaderContext context, MoveOpener opener, ShardLoads loads) {
         this.context = context;
@@ -41,6 +51,7 @@ final class ChunkRepair {
     /** A filling disk does not wait for a daily window. */
     void openMoves(boolean isWindowOpen) {
         remainingChunkCount = MAX_CHUNKS_PER_TICK;
+        sheddingByServer.values().removeIf(shedding -> context.getNowMs() >= shedding.expiryMs);
         listOverfullServers().forEach(server -> shedChunks(server.getId()));
         if (isWindowOpen) {
             findViolations().forEach((rule, donors) -> donors.forEach(donor -> returnChunks(rule, donor)));
@@ -56,7 +67,7 @@ final class ChunkRepair {
                             .getDisk()));
             work.add(
                     "server " + server.getName() + " is " + percent + "% full"
-                            + (getLeavingBytes(server.getId()) > 0
+                            + (isShedding(server.getId())
                                     ? " and sheds chunks"
                                     : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
         }
@@ -69,6 +80,11 @@ final class ChunkRepair {
         return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
     }
 
+    private boolean isShedding(int server) {
+        Shedding shedding = sheddingByServer.get(server);
+        return getLeavingBytes(server) > 0 || (shedding != null && context.getNowMs() < shedding.expiryMs);
+    }
+
     private List<NodeInfo> listOverfullServers() {
         return context.state().getTopology().getNodesList().stream()
                 .filter(node -> context.liveness().isAlive(node.getId())
@@ -77,23 +93,31 @@ final class ChunkRepair {
     }
 
     private void shedChunks(int server) {
-        long excessBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
+        Shedding shedding = sheddingByServer.get(server);
+        if (shedding == null) {
+            shedding = new Shedding();
+            shedding.remainingBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
+            sheddingByServer.put(server, shedding);
+        }
         List<ShardInfo> largestFirst = new ArrayList<>(listHostedShards(server));
         largestFirst.sort(Comparator.comparingLong(
                 shard -> -context.reports().getReport(shard.getId()).getByteCount()));
         for (ShardInfo donor : largestFirst) {
             int chunk = context.state().map.findNextChunk(donor.getId(), 0);
-            while (chunk >= 0 && excessBytes > 0 && canDonate(donor.getId())) {
+            while (chunk >= 0 && shedding.remainingBytes > 0 && canDonate(donor.getId())) {
                 int next = skipBusyChunks(chunk, donor.getId());
                 if (next == chunk) {
                     long byteCount = shedChunk(chunk, donor.getId(), server);
-                    excessBytes -= Math.max(0, byteCount);
+                    shedding.remainingBytes -= Math.max(0, byteCount);
                     next = byteCount >= 0
                             ? chunk + 1
                             : context.state().placementRules.findNextBoundary(chunk);
                 }
                 chunk = context.state().map.findNextChunk(donor.getId(), next);
             }
+        }
+        if (getLeavingBytes(server) > 0) {
+            shedding.expiryMs = context.getNowMs() + RECLAIM_DELAY_MS;
         }
     }
 

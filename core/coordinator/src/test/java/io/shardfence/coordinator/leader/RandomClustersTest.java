@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class RandomClustersTest {
     private static final int SEED_COUNT = Integer.getInteger("shardfence.placement.seeds", 40);
     private static final int FIRST_SERVER = 4;
-    private static final long QUIET_MS = 6_000;
+    private static final long QUIET_MS = 12_000;
     private static final long TIMEOUT_MS = 120_000;
 
     @Test
