@@ -44,4 +44,4 @@ The wrong guess was that shards grow alike. At the start one shard reports befor
 `RandomClustersTest` draws disks, hosts, zones, chunk sizes, a rule, a lost server and a new one, against real coordinators and fake shards. Each cluster must stop changing,
 never fill a disk, and be balanced and spread over its zones or name what blocks it. It does not check the 5%.
 
-Seed 426 overfilled a server that was down: its disk counted as unknown, and so as unlimited. A silent server now counts as it last reported, and seeds 1 to 2,000 pass.
+Seed 426 overfilled a server that was down: its disk counted as unknown, and so as unlimited. A silent server now counts as it last reported, and seeds 1 to 2,000 then passed. After the last change to shedding, seeds 1 to 1,000 were run again.
