@@ -251,7 +251,7 @@ final class Leader {
         return waiting;
     }
 
-    /** Hands over to a voter that has applied more, if applying cannot go on here. Returns whether it is blocked. */
+    /** Hands over to a voter that has applied more, if applying cannot go on here. Returns whether it may be blocked. */
     private boolean handOverIfBlocked() {
         Applier applier = group.applier;
         if (applier.isUnfitToLead() && transfer.mayStartAutomatically()) {
@@ -262,7 +262,8 @@ final class Leader {
                 replicators.values().forEach(Replicator::requestProbe);
             }
         }
-        return applier.isBlocked();
+        // A read of the log that hangs causes no event, and counts as blocking only after a while.
+        return applier.isBlocked() || applier.getAppliedIndex() < group.state.commitIndex;
     }
 
     private void updateFlowControl() {

@@ -6,6 +6,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
@@ -34,6 +35,7 @@ final class LivenessPhase {
     private static final long LEADER_CHANGE_INTERVAL_MS = 3_000;
     private static final long PERMANENT_STALL_MS = 100 * Simulation.PROGRESS_TIMEOUT_MS;
     private static final long STATUS_INTERVAL_MS = 100;
+    private static final long RATE_CHECK_INTERVAL_MS = 10_000;
     private static final int MAX_CONCURRENT_MOVES = 16;
     private static final int MIN_GROUP_SIZE = 3;
 
@@ -63,6 +65,7 @@ final class LivenessPhase {
     /** Begins when all faults have ended, and leaves the cluster stopped. {@code jobs} may include ids that never began. */
     void run(List<String> jobs, DataWorkload data) {
         cluster.getTimeline().addLine(() -> "LIVENESS PHASE");
+        cluster.getScheduler().repeat(RATE_CHECK_INTERVAL_MS, this::removeRateIfItLimitsARebuild);
         // A command that is still in flight may add a node or a shard, which must recover like the others.
         simulation.startCluster();
         resolveCommands(Command::hasChangeNode);
@@ -147,6 +150,21 @@ final class LivenessPhase {
             case OUTPUT_LOSS -> networkFaults.isolateNode(node, false, true);
             case ROLE_PARTITION -> networkFaults.partitionFromOtherRole(node);
             case DISK_HANG -> NodeFaults.stallDisk(node, PERMANENT_STALL_MS);
+        }
+    }
+
+    /** The workload's lowest rate, 2,000 bytes a second, also binds rebuilds, and a large one would outlast any timeout. */
+    private void removeRateIfItLimitsARebuild() {
+        boolean limited = cluster.getMembers().stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getRaftHost().describeRebuilds().stream())
+                .anyMatch(rebuild -> rebuild.getWait() == RebuildWait.REBUILD_WAIT_OPERATOR_RATE);
+        if (limited) {
+            Command command = Command.newBuilder()
+                    .setId(createId())
+                    .setUpdateSettings(Settings.newBuilder().setServerBytesPerSecond(0))
+                    .build();
+            simulation.getOperator().sendCommand(command, OperatorClient.MAX_TIMEOUT_MS, reply -> {});
         }
     }
 
