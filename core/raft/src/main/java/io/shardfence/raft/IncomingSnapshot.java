@@ -35,6 +35,9 @@ final class IncomingSnapshot {
     private final @Nullable WriteAllowance allowance;
     private RaftRebuild record;
     private boolean urgent;
+    /** File bytes for each byte of rows in the latest table, or 0 before the first. */
+    private double compressionRatio;
+
     private long sequence;
     private long failedTableId;
     private long lastReceivedByteCount;
@@ -78,7 +81,14 @@ final class IncomingSnapshot {
     boolean isOutrunByWrites() {
         return allowance != null
                 && host.getNowMs() - lastProgressMs < THROTTLE_TIMEOUT_MS
-                && group.log.getUnappliedBytes() > allowance.getAllowedBytes();
+                && group.log.getUnappliedBytes() > allowance.getAllowedBytes()
+                && canFitRemainder();
+    }
+
+    /** Slowing the group's writes cannot end a transfer that is larger than the disk's free space. */
+    private boolean canFitRemainder() {
+        double remainingBytes = compressionRatio * (record.getRowByteCount() - getReceivedByteCount());
+        return remainingBytes <= host.stateStore.getDiskUsage().freeBytes();
     }
 
     RebuildWait getWait() {
@@ -187,6 +197,8 @@ final class IncomingSnapshot {
         ArrivingTable(RaftSnapshotPage table) {
             this.table = table;
             if (table.hasFile()) {
+                compressionRatio = (double) table.getFile().getByteCount()
+                        / Math.max(table.getRowByteCount(), table.getFile().getByteCount());
                 fetch = host.transfers.fetchTable(table.getFile(), null, List.of(record.getSource()), this);
                 fetch.setUrgent();
             }
