@@ -2,10 +2,7 @@ package io.shardfence.transfer;
 
 /** The latencies that background work must not raise. */
 public enum LatencyKind {
-    /**
-     * A write through this node's router, which is nearly what its user sees. It sets the delay budget, but never cuts the
-     * rate, because any server of the cluster may have delayed it.
-     */
+    /** A write through this node's router, which is nearly what its user sees. */
     ROUTED_WRITE,
     /** From a write's arrival at its leader until the reply. */
     WRITE,

@@ -122,7 +122,7 @@ public final class Pacer {
         if (unaffected || (afterDecrease && controller.isAtMinimum())) {
             monitor.baseline.addSample(latencyMs, nowMs);
         }
-        boolean attributable = !unaffected && afterDecrease && budget.exists() && kind != LatencyKind.ROUTED_WRITE;
+        boolean attributable = !unaffected && afterDecrease && budget.exists();
         monitor.addSample(latencyMs, attributable, budget.getMs(), nowMs);
     }
 

@@ -87,16 +87,18 @@ class PacerTest {
     }
 
     @Test
-    void routedWritesSetTheBudgetButDoNotCutTheRate() {
+    void routedWritesSetTheBudgetAndCutTheRate() {
         recordWrites(() -> 10);
         scheduler.repeat(
                 1, () -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, scheduler.getNowMs() < 5_000 ? 20 : 90));
         scheduler.runFor(4_500);
         acquireForever();
-        scheduler.runFor(3_000);
-
+        scheduler.runFor(400);
         assertThat(pacer.getDelayBudgetMs()).isEqualTo(9);
         assertThat(pacer.getDecreaseCount()).isZero();
+
+        scheduler.runFor(400);
+        assertThat(pacer.getDecreaseCount()).isPositive();
     }
 
     @Test
