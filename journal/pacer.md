@@ -49,7 +49,34 @@ One part removed at a time, from a late version:
 Pauses cost 5% of the throughput, and on the 200 ms link 7 points and 0.2 of the ratio. Halving instead of cutting by a quarter changed little. Regrowing ten times
 faster raised the ratio under stalls to 1.69.
 
+## On real machines
+
+`dense` on 12 machines of 4 cores, with TLS and 6,000 writes/s. Rates are those committed to a recipient in phases that were cut off after 20 to 26 s, on a cluster that held
+rows of earlier runs, so they are a fifth to a quarter below the bytes received. The p99 without moves wandered between 13 and 27 ms by itself, so small differences mean nothing.
+
+| Version | MiB/s | Write p99, ms | Without moves |
+|---|---|---|---|
+| As tuned on the model | 11 | 20 to 34 (for each 2 s) | 27 |
+| No rate; windows fixed at 512 KiB; the store reads directly | 53 to 62 | 31 to 33 | 23 |
+| The same with 1 MiB, and more files at a time | 69 to 85 | 39 to 60 | 23 |
+| Controlled again, with the first four changes below | 50 to 69 | 30 to 45 | 20 |
+| Routed writes cut the rate too | 54 to 61 | 23 to 26 | 13 to 20 |
+
+The model had missed five things. The first four were changed together, so their separate gains on machines are not known.
+
+1. **Threads wait as long as queues do.** With half of the cores busy and up to a core stolen, a piece's round trip was 5 to 15 ms with an empty link. The window read that as a queue, and transfers
+   slowed to where half a core moved 15 MiB/s. A window now stays at what its link has recently carried. The model's new scenario `DELAYED_THREADS` gets 63% with that, and 46% without.
+2. **A leader sees half of the latency.** Its p99 was 8 ms where clients saw 20, so the budget was 3 ms. It now follows the writes that the node routes.
+3. **The first cut went to the minimum**, because exports raised the latency before any byte had flowed. A cut now keeps at least three eighths of the rate.
+4. **The store got the pacer's rate**, and compacted in bursts on the budget of the transfers. It now gets only what its deadlines need.
+5. **Much of the added delay is on the way to the leader.** Leaders saw too few slow writes to cut while clients saw twice their p99. Routed writes were at first kept from cutting the rate,
+   because any server may have delayed them. That was the wrong trade.
+
+Larger pieces (two to a window) and a window floor of 1.5 times changed nothing measurable. A rebuild starved at the minimum rate under unrelated noise, so rebuilds have a higher one.
+
 ## Limits
 
-- Where transfers cause rare stalls of 40 ms, the worst 5 s are 2.1 to 2.9 times the baseline: the pacer learns of a stall by causing it, and two fill 1% of a window.
+- The machines' tunnels cost 4 to 6 CPU-seconds a GiB in each direction, outside the server. With them, latency rises before the link is full, and the pacer gives up throughput.
+- A machine that loses a third of its time to the hypervisor stays near its minimum rate, and slows its shards' chains.
+- Where transfers cause rare stalls of 40 ms, the worst 5 s are 2.1 to 2.9 times the baseline, and one seed in three exceeds 1.5 over the phase: the pacer learns of a stall by causing it, and two fill 1% of a window.
 - Compaction is not measured apart. It runs in the pauses too, so it is part of the baseline, and the store's deadlines pace it.

@@ -29,6 +29,7 @@ enum PacingScenario {
         limitDisk(settings);
         settings.wallClockSkewUs = 700_000;
     }),
+    DELAYED_THREADS(settings -> settings.threadDelayUs = 3_000),
     SLOW_DISK(settings -> settings.diskRate = 20 * MIB),
     PROCESSOR_BOUND(settings -> {
         settings.linkRate = 1_000 * MIB;

@@ -59,6 +59,9 @@ final class QueueingModel {
         /** The mean of an exponential delay that each message gets. */
         double jitterUs = 700;
 
+        /** For half of each second, a transfer's message waits this long for a thread. */
+        long threadDelayUs;
+
         double syncUs = 200;
         /** The mean of an exponential delay that each write gets, for all that the model omits. */
         double otherDelayUs = 2_500;
@@ -193,10 +196,12 @@ final class QueueingModel {
         @Override
         public void send(int peer, Lane lane, Envelope message) {
             Node receiver = getNode(peer);
+            long threadDelayUs = scheduler.getNowMs() % 1_000 < 500 ? settings.threadDelayUs : 0;
             transmit(
                     receiver,
                     message.getSerializedSize(),
-                    () -> receiver.transfers.onMessage(id, message.getTransfer()));
+                    () -> scheduler.scheduleUs(
+                            threadDelayUs, () -> receiver.transfers.onMessage(id, message.getTransfer())));
         }
 
         @Override
