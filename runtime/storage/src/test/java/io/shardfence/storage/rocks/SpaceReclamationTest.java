@@ -115,6 +115,23 @@ class SpaceReclamationTest {
     }
 
     @Test
+    void unlinkingTheFileOfTheTombstoneExposesNoRow() {
+        KeyRange deleted = new KeyRange(CHUNK.start(), StoreDriver.createKey(1, 10));
+        driver.store.put(StoreDriver.createKey(0, 6_000), new byte[1]);
+        driver.store.put(StoreDriver.createKey(1, 5), new byte[1]);
+        driver.store.commit();
+        // The snapshot keeps both rows, so the compaction of level 0 splits the tombstone between their table prefixes.
+        try (StoreSnapshot unused = driver.store.openSnapshot(deleted)) {
+            driver.deleteRange(deleted);
+            driver.loadRows(2, ROW_COUNT);
+        }
+
+        driver.pollUntil(() -> driver.sumTableBytes() <= 2 * LOADED_BYTES - 6_500 * ROW_BYTES);
+
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(4_100);
+    }
+
+    @Test
     void uncommittedDeletionUnlinksNothing() {
         driver.deleteRange(StoreDriver.createRange(0, 0, 4_000));
         driver.store.commit();
