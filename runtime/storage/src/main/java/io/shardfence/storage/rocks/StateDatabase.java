@@ -44,6 +44,9 @@ final class StateDatabase {
     private static final int LEVEL0_MEMTABLE_COUNT = 4;
 
     private static final int LEVEL0_FILE_COUNT = 10;
+    /** A negative level skips entropy coding, which is a third of the cost of exporting incompressible rows. */
+    private static final int ZSTD_LEVEL = -1;
+
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int COMPACTION_THREAD_COUNT = 2;
     private static final int MAX_FILES_PER_COMPACTION = 5;
@@ -184,7 +187,7 @@ final class StateDatabase {
         options.setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(instance.registerResource(new CompressionOptions())
-                        .setLevel(1)
+                        .setLevel(ZSTD_LEVEL)
                         .setEnabled(true))
                 // Nearly every read finds its row, so filters in the last level would cost memory and a read each.
                 .setOptimizeFiltersForHits(true)
