@@ -71,9 +71,29 @@ and 1.19 bytes for each moved byte, **including** the user writes. In two earlie
 | None | 1.00 | 9.7 |
 | LZ4 | 0.26 | 10.2 |
 | ZSTD level 1 | 0.17 | 11.8 |
-| LZ4, and ZSTD in the last level (chosen) | 0.17 to 0.19 | not comparable: a change of codec prevents trivial moves |
+| LZ4, and ZSTD level 1 in the last level | 0.17 to 0.19 | not comparable: a change of codec prevents trivial moves |
 
 The last level holds nine tenths of the bytes, and the upper levels are rewritten soon, so they get the cheaper codec.
+
+Exports then took 6 to 9 CPU-s a GiB, against 1.9 in the design's probe. The guess was the page cache, but direct reads gained only a tenth, and arrays in place of
+direct buffers cost nothing. Half of it was the codec. Exporting random rows, single runs on a busy machine:
+
+| Last level | CPU-s a GiB | JSON on disk |
+|---|---|---|
+| None | 3.4 | 1.00 |
+| LZ4 | 4.0 | 0.27 |
+| ZSTD level -1 (chosen) | 4.4 | 0.22 |
+| ZSTD level 1 | 6.6 | 0.17 |
+
+The figures of whole clusters in docs/storage.md were taken with level 1.
+
+## Direct reads
+
+Deleting files whose pages were cached stalled the test machines' whole network for 150 to 200 ms, and exports and compactions cache every file just before it is
+deleted. RocksDB can make compactions read directly by themselves, but not exports, so all reads are direct. That also puts the cache inside the budget.
+The price is paid by rows that fit the machine's memory and not the budget, so the default budget rose from 256 to 512 MiB. With 300 MiB of rows, a budget of 256 and a busy
+disk, three alternating runs had a read p50 of 15 µs and p99 of 2.9 to 3.2 ms direct, against 16 to 18 µs and 1.3 to 2.8 ms buffered; the buffered p99 was still falling
+as the page cache filled. The effect on write latency during moves was not measured by itself.
 
 ## 80% of a disk
 
@@ -90,6 +110,8 @@ RocksJava's setter for it throws on every value, so it is set as text. Files and
 `paranoid_checks` is off. With it, one failed flush or compaction makes the database read-only, and after a checksum error for good. Without it RocksDB
 carries on, and a listener judges each error: no space is retried, damage is reported with its key range, and anything else stops the node. Checksums are verified
 either way. The check for missing files, which that option also controls, is done at open.
+
+When another program filled that file system completely for 25 s, the store refused load for that long, resumed by itself, and reopened with its rows.
 
 ## RocksDB's size estimates are not chunk sizes
 

@@ -23,11 +23,11 @@ compactions. A compaction picker of our own would remove that race, but Java's `
 ## Small ranges and the ends of large ones
 
 The writer thread reads up to 128 rows of a range. If that is all, it deletes them by key, and for an empty range it writes nothing.
-Small ranges are compacted where their garbage adds up to 1/16 of a file, and so is what unlinking leaves of a large one. That waits for one round
-of 2 s, because in a run of moves the next chunk completes the file at the end. `max_compaction_bytes` is 5 files, which keeps the upper levels' files
+Small ranges are compacted where their garbage adds up to 1/16 of a file, and so is what unlinking leaves of a large one. That waits,
+because in a run of moves the next chunk completes the file at the end. `max_compaction_bytes` is 5 files, which keeps the upper levels' files
 narrow, since a tombstone takes its whole file down through each level.
 
-`StateStoreBenchmark reclaim` and `tiny` at commit e7123f1, on an idle 32-core machine, with 2 GiB under one storage id:
+`StateStoreBenchmark reclaim` and `tiny` at commit e7123f1, where it waited for one round of 2 s, on an idle 32-core machine, with 2 GiB under one storage id:
 
 | Deleted | 90% is back after, s | MiB written |
 |---|---|---|
@@ -47,6 +47,8 @@ Unlinks go through RocksDB's delete scheduler, in steps of 4 MiB at 256 MiB/s or
 
 ## What failed
 
+- **Compacting the ends after one round was too eager.** On `dense` under load a donor compacted 600 to 1,000 MiB every 10 s, several times what it freed. The ends now wait
+  for two rounds without any new large deletion, unless they hold 5% of the free space. That adds a round to the times above.
 - **A damaged file was never removed.** Compaction cannot read it, and the first write after the replica's deletion cut the range, so it could not be unlinked
   either. Level 0 then grew until writes stalled. The writer now unlinks such a file directly after the deletion.
 - **A completely full disk stayed full.** A round began with a flush, which failed for ever, so ranges that were already durable were not unlinked. Each retry of a flush now unlinks first.
