@@ -48,7 +48,8 @@ Unlinks go through RocksDB's delete scheduler, in steps of 4 MiB at 256 MiB/s or
 ## What failed
 
 - **Compacting the ends after one round was too eager.** On `dense` under load a donor compacted 600 to 1,000 MiB every 10 s, several times what it freed. The ends now wait
-  for two rounds without any new large deletion, unless they hold 5% of the free space. That adds a round to the times above.
+  for two rounds without any new large deletion, unless they hold 5% of the free space. One run of the four cases
+  above then took 9.9, 3.0, 6.8 and 4.5 s on a busy machine. The single chunk needed 404 MiB of compaction, and has no margin against the target of 10 s.
 - **A damaged file was never removed.** Compaction cannot read it, and the first write after the replica's deletion cut the range, so it could not be unlinked
   either. Level 0 then grew until writes stalled. The writer now unlinks such a file directly after the deletion.
 - **A completely full disk stayed full.** A round began with a flush, which failed for ever, so ranges that were already durable were not unlinked. Each retry of a flush now unlinks first.
