@@ -216,7 +216,11 @@ public final class Pacer {
                     controller.increaseRate();
                 }
             }
-            case HOLD -> {}
+            case HOLD -> {
+                if (rateWasReached) {
+                    controller.restoreRate();
+                }
+            }
             case BASELINE_ROSE -> controller.restartGrowth();
             case DECREASE -> {
                 controller.decreaseRate();

@@ -28,6 +28,9 @@ final class RateController {
     private double plateauRate = Double.POSITIVE_INFINITY;
     private double growthPerTick;
     private boolean decreasing;
+    /** Whether the work used the rate at the first of the present cuts. */
+    private boolean rateWasTried = true;
+
     private double throughput;
     private double sustainedThroughput;
     private double peakThroughput;
@@ -57,28 +60,45 @@ final class RateController {
     }
 
     void decreaseRate() {
-        // When work has only begun, the throughput says nothing about the hardware.
-        double usedRate = Math.max(rate / MAX_HEADROOM, Math.min(rate, throughput));
-        rate = Math.max(getMinRate(), DECREASE_FACTOR * usedRate);
-        plateauRate = decreasing ? REPEATED_DECREASE_FACTOR * plateauRate : rate;
+        double newRate =
+                Math.max(getMinRate(), DECREASE_FACTOR * Math.max(rate / MAX_HEADROOM, Math.min(rate, throughput)));
+        if (decreasing) {
+            plateauRate *= REPEATED_DECREASE_FACTOR;
+        } else {
+            // When work has only begun, the throughput says nothing about the hardware.
+            rateWasTried = throughput >= rate / (2 * MAX_HEADROOM);
+            plateauRate = rateWasTried ? newRate : Math.min(plateauRate, rate);
+        }
+        rate = newRate;
         decreasing = true;
         growthPerTick = 0;
     }
 
+    /** Undoes cuts of a rate that was hardly used, although the error budget is still in debt. */
+    void restoreRate() {
+        if (decreasing && !rateWasTried) {
+            raiseRate(Math.min(plateauRate, rate * (1 + MAX_GROWTH_PER_TICK)));
+        }
+    }
+
     void increaseRate() {
         decreasing = false;
-        double newRate = Math.min(plateauRate, rate * (1 + MAX_GROWTH_PER_TICK));
-        if (rate >= plateauRate) {
+        if (rate < plateauRate) {
+            raiseRate(Math.min(plateauRate, rate * (1 + MAX_GROWTH_PER_TICK)));
+        } else {
             growthPerTick = Math.min(MAX_GROWTH_PER_TICK, growthPerTick + GROWTH_ACCELERATION);
-            newRate = rate * (1 + growthPerTick);
+            raiseRate(rate * (1 + growthPerTick));
         }
-        rate = Math.max(rate, Math.min(newRate, MAX_HEADROOM * throughput));
     }
 
     /** Forgets the earlier cuts. */
     void restartGrowth() {
         plateauRate = Double.POSITIVE_INFINITY;
         decreasing = false;
+    }
+
+    private void raiseRate(double newRate) {
+        rate = Math.max(rate, Math.min(newRate, MAX_HEADROOM * throughput));
     }
 
     private double getMinRate() {

@@ -66,6 +66,19 @@ class PacerTest {
     }
 
     @Test
+    void stallBeforeAnyThroughputDoesNotSlowTheWorkThatFollows() {
+        recordWrites(() -> scheduler.getNowMs() >= 4_500 && scheduler.getNowMs() < 5_200 ? 30 : 10);
+        scheduler.runFor(4_300);
+        pacer.charge(Direction.LOCAL, 1_000);
+        scheduler.runFor(900);
+        assertThat(pacer.getDecreaseCount()).isGreaterThan(3);
+
+        acquireForever();
+        scheduler.runFor(2_000);
+        assertThat(pacer.getRate(Direction.LOCAL)).isGreaterThan(8 * MIB);
+    }
+
+    @Test
     void followerAdoptsItsLeadersBudgetUntilTheReportsEnd() {
         pacer.budget.onLeaderBudget(9, process.getNowMs());
         pacer.budget.onLeaderBudget(4, process.getNowMs());
