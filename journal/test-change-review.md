@@ -99,6 +99,8 @@ properties and the black-box check. The verdicts are reasoning from the diffs. T
 | Receipts have no checksum: `MoveActionsTest`, the model's `hasMatchingReceipts` | **A deleted mechanism.** `CopiedRows` compares the rows themselves in the simulator. The product keeps checksums of batches and files, but no longer compares a copy with its donor at the commit. The leader of 0.2.0 logged no commit with unequal checksums, so old logs replay unchanged. |
 | `FullSizeScenariosTest` accepts blockers on shards with two replicas among the cut servers | **A valid correction.** Those are cut off too, and the cut shard must still be named. Its final reshard and abort drop the copies that a stop now keeps; the check for leftover rows is unchanged. |
 | `LivenessPhase` finishes kept copies before it requires quiescence | **As strict**, for the same reason. |
+| `LivenessPhase` removes the operator's rate when it holds up a rebuild | **A valid correction.** The rate now covers rebuilds, and 250 KB at 2,000 bytes a second exceeds the unchanged 120 s. The phase already removed that rate later. `SnapshotTest` requires a rebuild to end under a rate. |
+| `LivenessPhase` accepts replica work that a permanently failed node blocks | **As strict.** `balanced` now includes replicas, and no chunk work may remain. |
 | `CounterexampleReplay` asks the deposed leader for the outcome instead of retrying | **As strict.** A retry now always passes through the log, and the race must still be found. |
 | `RegressionTest` and `NetworkFaults` also drop relayed heartbeats | **Needed.** The relay would otherwise undo the fault. |
 | `RandomFaultRun` and `WrongDisks` count a disk as wrong until it is rebuilt | **As strict on the promise**, which ends when the replica has caught up. The runs also gained paused applying, write stalls, requested rebuilds and lost files. |

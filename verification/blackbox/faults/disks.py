@@ -11,6 +11,7 @@ from pathlib import Path
 from blackbox.clients.cluster_file import Node
 from blackbox.faults.injector import Injector
 
+FULL_DISK_S = 20  # Longer than the interval between flushes.
 TMPFS_SIZE = "1000m"
 NEARLY_FULL_FREE_BYTES = 24 << 20  # Below half of the reserve, which is a twentieth of the tmpfs.
 
@@ -150,20 +151,23 @@ def nearly_fill_disk(injector: Injector, cleanup: ExitStack) -> None:
 
 
 def fill_disk(injector: Injector, role: str, cleanup: ExitStack) -> None:
-    """Fills a node's disk until its log cannot grow. It must stay up, not count as usable, and recover with space."""
+    """Fills a node's disk until a write fails. It must stay up, not count as usable, and recover with space."""
     session, node = injector.session, injector.choose_node(role)
     filler = move_to_tmpfs(injector, node, cleanup) / "filler"
 
-    def is_log_blocked() -> bool:
+    def has_failed_write() -> bool:
         fill_file_system(filler)
-        return "the log's disk is full" in (injector.cluster.directory / f"{node.name}.log").read_text()
+        log = (injector.cluster.directory / f"{node.name}.log").read_text()
+        return "the log's disk is full" in log or "No space left on device" in log
 
     def is_unhealthy() -> bool:
         fill_file_system(filler)
         return session.api.send_request(session.choose_node(), "/v1/health")[0] == 409
 
     with injector.record_fault(f"full disk of a {role}", [node]):
-        injector.wait_until(f"the log of {node.name} to be blocked", is_log_blocked)
+        injector.wait_until(f"a failed write of {node.name}", has_failed_write)
+        end_s = time.monotonic() + FULL_DISK_S
+        injector.wait_until(f"{FULL_DISK_S} s", lambda: has_failed_write() and time.monotonic() > end_s)
         injector.wait_until(f"health to fail for {node.name}", is_unhealthy)
         injector.stop_and_start([node])
         injector.wait_for_traffic()
