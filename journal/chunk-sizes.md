@@ -9,7 +9,7 @@ overwrite on each replica. The result also arrived after the write, so it could 
 
 | Option | Verdict |
 |---|---|
-| Ask the store for the approximate size of each range (the design's first idea; TiKV does this) | It counts old versions until a compaction, so under skewed overwrites a small shard's size swings with the compaction cycle, and the balancer would move chunks for that noise. It counts compressed blocks, so it is 0 for tiny chunks, and differs between replicas. Not built. |
+| Ask the store for the approximate size of each range (the first idea; TiKV does this) | It counts old versions until a compaction, so under skewed overwrites a small shard's size swings with the compaction cycle, and the balancer would move chunks for that noise. It counts compressed blocks, so it is 0 for tiny chunks, and differs between replicas. Not built. |
 | Count written bytes, and rescan a chunk when they pass a quarter of its size | Reads four bytes for each one written, and lags behind an import. Not built. |
 | Read the first 256 KiB of a chunk, and extrapolate by position | Stable, but all keys of a `{tag}` have one position, so a large tag is either missed or multiplied. A new leader would read 1.1 GiB for a shard of 4,500 chunks. Not built. |
 | A sample of rows, chosen by key hash with probability proportional to size (the idea of FoundationDB's byte sample) | Chosen. |

@@ -1,5 +1,7 @@
 # The copy stream is keyed by a cursor, not by a batch number
 
+The cursor remains. [copy-by-files.md](copy-by-files.md) replaced the list of changes, and [chunk-sizes.md](chunk-sizes.md) the exact counts and checksums.
+
 ## Problem
 
 A copy must survive the failover of the donor's leader, the recipient's leader and the coordinator, and a pause of hours under a

@@ -1,5 +1,7 @@
 # How copies yield to users
 
+Replaced by [pacer.md](pacer.md). Commit dbdb1c3 has this design.
+
 ## Problem
 
 Two opposite faults showed at 60,000 writes/s on the `archive` workload.

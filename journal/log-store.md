@@ -1,5 +1,7 @@
 # Where the Raft logs are stored
 
+The RocksDB option has since been [deleted](migration.md); commit fc18e95 is the last with it. [log-retention.md](log-retention.md) has the later changes to the segmented log.
+
 Every write and every moved byte passes through the log on three nodes, and a stop waits for one to three log syncs.
 The first version kept the logs in a second RocksDB instance. By reasoning, that costs two things: the event loop does
 the memtable insert and the copy into the write-ahead log, and each entry is written twice, once more at the flush.

@@ -48,8 +48,8 @@ At about 50 MiB/s, a replica of 280 GiB that has ever installed a snapshot takes
 
 - `MigrationTest` and `UpgradeTest` use a cluster that 0.2.0 wrote and that was killed under writes, in a reshard and in a snapshot. Garbage ranges and
   generation 63 are derived from it, and format 1 by changing its version.
-- By hand: a cluster killed in a restore of 600,000 rows was migrated, resumed the restore and had every row. Release 0.2.0 refuses a migrated and a half-migrated directory.
-- By hand: after 21 commands, among them stops, reshards, drains, pauses and aborts, `audit`, `history`, `jobs`, `moves`, the rules and the settings were equal on 0.2.0 (but
+- Run once, outside the tests: a cluster killed in a restore of 600,000 rows was migrated, resumed the restore and had every row. Release 0.2.0 refuses a migrated and a half-migrated directory.
+- Likewise: after 21 commands, among them stops, reshards, drains, pauses and aborts, `audit`, `history`, `jobs`, `moves`, the rules and the settings were equal on 0.2.0 (but
   for new fields), after the migration, and after deleting `state/` so that the new code replayed every log from its first entry.
 
 Commit fc18e95 is the last with the RocksDB log store, and dbdb1c3 has the old state store.

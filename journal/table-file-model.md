@@ -1,9 +1,9 @@
 # The model of table files
 
 **Problem.** Rows now reach a recipient as files beside its log. Raft protects only what is in the log, so holding, fetching, skipping and deleting a
-file each need a rule of their own. `tables.pml` was written against the design, before the code.
+file each need a rule of their own. `tables.pml` was written against the first draft of those rules, before the code.
 
-**What it found.** The design said: a replica that lacks a file takes a snapshot if *a* peer has applied the entry and no longer has the file. A rebuild
+**What it found.** The draft said: a replica that lacks a file takes a snapshot if *a* peer has applied the entry and no longer has the file. A rebuild
 discards the replica's state first. The search `rebuild-on-first-answer` loses the whole shard with one disk, in 16 steps:
 
 1. Replicas 1 and 2 hold the first file, and 0 and 2 the second.
@@ -11,7 +11,7 @@ discards the replica's state first. The search `rebuild-on-first-answer` loses t
 3. Replicas 0 and 1 each hear from 2 first, and discard their state, although they could have exchanged their files.
 4. Replica 2 loses its disk.
 
-So every member must answer that it lacks the file. Writing the model also made four rules explicit that the design had left open: "dropped" means ended
+So every member must answer that it lacks the file. Writing the model also made four rules explicit that the draft had left open: "dropped" means ended
 without a commit; a replica deletes by its own durable index, whatever the retained index is; a drop deletes the whole range, because rows that were
 ingested before a crash travel in snapshots; and a replaced member stays until its successor has applied the logged files.
 

@@ -1,5 +1,7 @@
 # Copies go through the recipient's log, not through ingested table files
 
+Replaced by [copy-by-files.md](copy-by-files.md) for copies of 1 MiB or more. Commit dbdb1c3 has this design.
+
 ## Problem
 
 Each replica writes a copied row to its log, inserts it into the memtable on the event loop, and writes it again at a flush.

@@ -111,4 +111,4 @@ properties and the black-box check. The verdicts are reasoning from the diffs. T
 | `RecoveryTest`, `BalancerTest`, `OpenApiTest`, `BackupRestoreTest`, `SystemdUnitTest`, `AdminRequestsTest`, `WebPageTest`, `DataDirectoryTest` | **As strict or stricter.** Fields, wording or routes changed. |
 | `AdminRoutesTest` exempts `step_down` and `trust_disks` | **Valid.** They are new audit records, not requests. |
 | Deleted: `CopyAdmissionTest`, `CopyWindowTest`, `GarbageCollectorTest`, `RowDigestCacheTest`, `DiskSpaceGuardTest`, the RocksDB log's cases, two cases of `MoveTest`, one of `ShardReplicaTest`, the exchange cases of the state store | **Deleted mechanisms.** `PacingTest`, `SpaceReclamationTest` and `ByteSampleTest` test their successors. |
-| The black-box `full-disk` expects a node to stay up | **A changed promise**, rewritten by the reviewer, so it has had no second review. |
+| The black-box `full-disk` expects a node to stay up | **A changed promise**, rewritten by the model that did this review, so it has had no second review. |
