@@ -24,9 +24,11 @@ chunks, and a replica that lacked a file could not go on.
 
 The first rule was to rebuild as soon as any peer had applied the entry and lacked the file. With file 1 on A and B, and file 2 on A and C, A can
 delete both by its disk budget; B and C then both discard their state, and the loss of A's disk loses the shard. A voter now waits for an answer
-from every member. A learner does not, or a dead voter could never be replaced, and neither does a voter that hears from a quorum that is past the entry.
+from every member. A learner does not, or a dead voter could never be replaced, and neither does a voter that learns that a quorum has flushed the entry.
 
-The simulator then found, in 2 of 5,000 seeds, that a replica waited for ever for a holder that had since left the group. Only members' answers count now.
+The simulator then found, in 2 of 5,000 seeds, that a replica waited for ever for a holder that had since left the group. Only members' answers count now. Three more stalls
+came at rates of about 1 in 10,000 seeds: a holder whose disk hung; a replica that had once lacked space for the file; and a member that died after it had flushed the
+entry, so that no quorum could say so. The leader's quorum index now says it, and no budget deletes a file before that index has passed it.
 
 ## Changed keys
 

@@ -180,11 +180,16 @@ inline SkipFile(r, f) {
   replicas[r].durableRows = replicas[r].rows; \
   replicas[r].unflushedIngestions = 0
 
-/* Every peer must say that it lacks the file. Silence is no answer. The replica keeps its other files. */
+/*
+ * Every peer must say that it lacks the file, or a quorum must have flushed its entry. Silence is no answer. The replica
+ * keeps its other files.
+ */
+#define hasFlushedEntry(replica, f) (replica.hasState && replica.durableIndex >= fileIndexes[f])
 #define hasDiscardedFile(replica, f) (replica.appliedIndex >= fileIndexes[f] && !holds(replica, f))
 #define canRequestRebuild(r, f) \
   (lacksFile(r, f) && (hasDiscardedFile(peer(r, 1), f) || hasDiscardedFile(peer(r, 2), f)) \
-   && (holderCount(f) == 0 || HAS_RACE(rebuild_on_first_answer)))
+   && (holderCount(f) == 0 || (hasFlushedEntry(peer(r, 1), f) && hasFlushedEntry(peer(r, 2), f)) \
+       || HAS_RACE(rebuild_on_first_answer)))
 inline RequestRebuild(r) {
   printf("STEP RequestRebuild replica=%d\n", r);
   markGoal(ReplicaIsRebuilt, true);

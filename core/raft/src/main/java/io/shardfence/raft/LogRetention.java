@@ -36,6 +36,10 @@ final class LogRetention {
         };
     }
 
+    long getQuorumFlushedIndex() {
+        return needs.getQuorumIndex();
+    }
+
     void setNeeds(RaftRetention newNeeds) {
         needs = newNeeds;
         compactLog();

@@ -239,6 +239,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getQuorumFlushedIndex() {
+        return retention.getQuorumFlushedIndex();
+    }
+
+    @Override
     public long getRetainedIndex() {
         return log.getBaseIndex();
     }

@@ -83,6 +83,9 @@ public interface Replica {
     /** Returns the index up to which the applied entries survive a crash without a replay. */
     long getDurableAppliedIndex();
 
+    /** Returns an index up to which a quorum of the voters has applied and flushed, as last told by a leader, or 0. */
+    long getQuorumFlushedIndex();
+
     /**
      * Returns the index up to which this replica no longer keeps entries, or anything that they name, for any member. It
      * is the lowest durable applied index of the members, unless the disk budget has raised it, which it does only as far

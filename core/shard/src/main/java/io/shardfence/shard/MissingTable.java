@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.Envelope;
@@ -99,25 +98,33 @@ final class MissingTable {
 
     /**
      * Two voters that each lack a file could together still be the only complete replica besides their source. So a voter
-     * gives up its state only when a quorum is past the entry, or no member has the file. A learner's counts for nothing.
+     * gives up its state only when a quorum has flushed the entry, or no member has the file. A learner's counts for nothing.
      */
     private boolean isLost() {
         int self = server.env().nodeId();
-        List<Integer> voters = replica.getVoters();
-        long pastCount = voters.stream()
-                .filter(node -> peerStates.get(node) == TableState.TABLE_STATE_GONE)
-                .count();
         boolean allLackIt = replica.getMembers().stream()
                 .allMatch(node -> node == self
                         || peerStates.getOrDefault(node, TableState.TABLE_STATE_HELD) != TableState.TABLE_STATE_HELD);
-        return getState() == TableState.TABLE_STATE_ABSENT
-                && peerStates.containsValue(TableState.TABLE_STATE_GONE)
-                && (allLackIt || pastCount >= Groups.getQuorumSize(voters.size()) || !voters.contains(self));
+        boolean awaitsHolder = getState() == TableState.TABLE_STATE_FETCHING
+                || (getState() == TableState.TABLE_STATE_NO_SPACE
+                        && replica.getMembers().stream()
+                                .anyMatch(node ->
+                                        replica.isAlive(node) && peerStates.get(node) == TableState.TABLE_STATE_HELD));
+        return !awaitsHolder
+                && isAnyPeerPast()
+                && (allLackIt
+                        || peerStates.containsValue(TableState.TABLE_STATE_SUPERSEDED)
+                        || !replica.getVoters().contains(self));
+    }
+
+    private boolean isAnyPeerPast() {
+        return peerStates.containsValue(TableState.TABLE_STATE_GONE)
+                || peerStates.containsValue(TableState.TABLE_STATE_SUPERSEDED);
     }
 
     /** A peer that answers but could not supply the file, as with a hung disk, counts as lacking it if a snapshot would do. */
     private void onHolderFound(int peer) {
-        if (failedSources.contains(peer) && peerStates.containsValue(TableState.TABLE_STATE_GONE)) {
+        if (failedSources.contains(peer) && isAnyPeerPast()) {
             peerStates.put(peer, TableState.TABLE_STATE_ABSENT);
         } else if (getState() != TableState.TABLE_STATE_FETCHING) {
             server.env().tracer().hitProbe(ShardProbe.TABLE_FETCHED_FOR_ENTRY);

@@ -90,6 +90,8 @@ final class ReplicaTables {
             sendReply(server, peer, request, TableState.TABLE_STATE_DROPPED);
         } else if (server.tableFiles().isStored(tableId)) {
             sendReply(server, peer, request, TableState.TABLE_STATE_HELD);
+        } else if (Math.min(replica.getAppliedIndex(), replica.getQuorumFlushedIndex()) > request.getAppliedIndex()) {
+            sendReply(server, peer, request, TableState.TABLE_STATE_SUPERSEDED);
         } else {
             boolean isGone = replica.getAppliedIndex() > request.getAppliedIndex();
             sendReply(server, peer, request, isGone ? TableState.TABLE_STATE_GONE : TableState.TABLE_STATE_ABSENT);
@@ -137,7 +139,10 @@ final class ReplicaTables {
             }
             return false;
         }
-        return isDropped || replica.getRetainedIndex() >= table.releaseIndex || isOverBudget();
+        // Before a quorum has flushed, a peer that lacks the file could not safely give up its state for a snapshot.
+        return isDropped
+                || replica.getRetainedIndex() >= table.releaseIndex
+                || (replica.getQuorumFlushedIndex() >= table.releaseIndex && isOverBudget());
     }
 
     private boolean isOverBudget() {

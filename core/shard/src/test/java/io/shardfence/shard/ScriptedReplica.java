@@ -129,6 +129,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public long getQuorumFlushedIndex() {
+        return retainedIndex;
+    }
+
+    @Override
     public long getRetainedIndex() {
         return retainedIndex;
     }

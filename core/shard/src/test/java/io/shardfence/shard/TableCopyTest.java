@@ -158,8 +158,34 @@ class TableCopyTest {
         server.scheduler.waitUntil(() -> replica.rebuildRequested, 60_000);
     }
 
+    @Test
+    void voterRebuildsBesideASilentMemberOnceAQuorumHasFlushedTheEntry() {
+        replica.voters = List.of(1, PEER, PEER + 1);
+
+        answerRequest(logMissingTable(), TableState.TABLE_STATE_SUPERSEDED);
+
+        server.scheduler.waitUntil(() -> replica.rebuildRequested, 10_000);
+    }
+
+    @Test
+    void replicaThatHadNoSpaceForTheFileRebuildsOnceItIsGone() {
+        TableRequest question = logMissingTable(Long.MAX_VALUE / 2);
+        answerRequest(question, TableState.TABLE_STATE_HELD);
+        server.scheduler.runFor(5_000);
+        assertThat(replica.rebuildRequested).isFalse();
+
+        answerRequest(question, TableState.TABLE_STATE_GONE);
+
+        server.scheduler.waitUntil(() -> replica.rebuildRequested, 10_000);
+    }
+
     private TableRequest logMissingTable() {
-        TableFile table = TableFile.newBuilder().setId(7).setByteCount(1).build();
+        return logMissingTable(1);
+    }
+
+    private TableRequest logMissingTable(long byteCount) {
+        TableFile table =
+                TableFile.newBuilder().setId(7).setByteCount(byteCount).build();
         replica.propose(
                 ShardEntry.newBuilder().setCopy(createRequest(table)).build().toByteString(), null);
         return server.takeMessage(Envelope::hasTableRequest).getTableRequest();
