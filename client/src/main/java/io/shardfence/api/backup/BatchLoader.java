@@ -2,11 +2,11 @@ package io.shardfence.api.backup;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.SnapshotReader.RowConsumer;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
-import io.shardfence.routing.DataResult;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package io.shardfence.api.data;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.shardfence.api.data;
 
-import io.shardfence.routing.DataResult.Status;
+import io.shardfence.client.DataResult.Status;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

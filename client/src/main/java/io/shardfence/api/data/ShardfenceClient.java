@@ -2,6 +2,8 @@ package io.shardfence.api.data;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.data.RequestTracker.Failure;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
@@ -14,8 +16,6 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.routing.ClusterClient;
-import io.shardfence.routing.DataResult;
-import io.shardfence.routing.DataResult.Status;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
 import io.shardfence.transport.EventLoopRuntime;

@@ -1,6 +1,6 @@
 package io.shardfence.api.data;
 
-import io.shardfence.routing.DataResult;
+import io.shardfence.client.DataResult;
 
 /** A failed request. Unless the status is {@code UNKNOWN}, a write was not applied and never will be. */
 public final class ShardfenceException extends RuntimeException {

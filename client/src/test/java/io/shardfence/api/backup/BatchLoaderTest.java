@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.routing.DataResult;
-import io.shardfence.routing.DataResult.Status;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

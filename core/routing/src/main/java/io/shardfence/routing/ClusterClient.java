@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;

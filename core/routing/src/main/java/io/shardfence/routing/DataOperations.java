@@ -1,6 +1,8 @@
 package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
@@ -12,7 +14,6 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WriteId;
-import io.shardfence.routing.DataResult.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;

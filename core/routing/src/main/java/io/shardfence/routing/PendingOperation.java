@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.OperationKind;
 import java.util.function.Consumer;

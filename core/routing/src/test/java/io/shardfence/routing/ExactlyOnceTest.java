@@ -14,10 +14,11 @@ import static io.shardfence.routing.ScriptedCluster.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult.Status;
 import io.shardfence.routing.ScriptedCluster.Sent;
 import org.junit.jupiter.api.Test;
 

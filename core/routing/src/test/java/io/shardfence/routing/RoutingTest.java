@@ -6,6 +6,8 @@ import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OK;
 import static io.shardfence.routing.ScriptedCluster.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Operation;
@@ -14,7 +16,6 @@ import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.routing.DataResult.Status;
 import io.shardfence.routing.ScriptedCluster.Sent;
 import java.util.List;
 import org.junit.jupiter.api.Test;

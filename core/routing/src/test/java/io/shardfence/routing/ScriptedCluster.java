@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.Environment;

@@ -5,9 +5,10 @@ import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
-import io.shardfence.routing.DataResult.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package io.shardfence.bench;
 
 import io.shardfence.checker.OperationType;
-import io.shardfence.routing.DataResult;
+import io.shardfence.client.DataResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;

@@ -1,8 +1,8 @@
 package io.shardfence.bench;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import java.time.Duration;
 import java.util.function.Consumer;
 

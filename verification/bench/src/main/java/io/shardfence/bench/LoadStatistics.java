@@ -1,7 +1,7 @@
 package io.shardfence.bench;
 
 import io.shardfence.bench.figures.LatencyTimeline;
-import io.shardfence.routing.DataResult;
+import io.shardfence.client.DataResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

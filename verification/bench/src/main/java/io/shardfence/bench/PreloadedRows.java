@@ -2,8 +2,8 @@ package io.shardfence.bench;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import java.util.BitSet;
 import java.util.Locale;
 import java.util.Objects;

@@ -10,6 +10,7 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.checker.OperatorCommand;
 import io.shardfence.checker.OwnedRange;
 import io.shardfence.checker.PositionRange;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -21,7 +22,6 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.OwnershipChange;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.routing.DataResult;
 import java.util.List;
 
 /** Converts between the protocol's messages and the types of the history checker, which is independent of them. */

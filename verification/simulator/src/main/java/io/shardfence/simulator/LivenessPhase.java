@@ -1,6 +1,7 @@
 package io.shardfence.simulator;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
 import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.Command;
@@ -10,7 +11,6 @@ import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;

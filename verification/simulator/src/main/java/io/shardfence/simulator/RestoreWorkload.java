@@ -1,6 +1,7 @@
 package io.shardfence.simulator;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Restores;
@@ -11,7 +12,6 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.ClusterObserver;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;

@@ -1,6 +1,7 @@
 package io.shardfence.simulator;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.Command;
@@ -9,7 +10,6 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.workload.RestoreProbe;

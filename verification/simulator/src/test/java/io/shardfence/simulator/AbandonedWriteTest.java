@@ -6,11 +6,11 @@ import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
-import io.shardfence.routing.DataResult.Status;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;

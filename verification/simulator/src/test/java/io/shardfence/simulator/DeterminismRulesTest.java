@@ -68,7 +68,8 @@ class DeterminismRulesTest {
                         "io.shardfence.raft",
                         "io.shardfence.coordinator",
                         "io.shardfence.shard",
-                        "io.shardfence.routing");
+                        "io.shardfence.routing",
+                        "io.shardfence.client");
 
         assertThat(classes.stream().map(JavaClass::getSimpleName))
                 .contains("ChunkSpace", "Pacer", "RaftHost", "CoordinatorNode", "ServerNode", "ClusterClient");

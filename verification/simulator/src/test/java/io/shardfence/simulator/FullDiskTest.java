@@ -6,12 +6,12 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.checker.Promise;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
@@ -18,7 +19,6 @@ import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;

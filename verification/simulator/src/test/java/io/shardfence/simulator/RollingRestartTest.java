@@ -4,6 +4,7 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -11,7 +12,6 @@ import io.shardfence.protocol.wire.CanRestartQuery;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;

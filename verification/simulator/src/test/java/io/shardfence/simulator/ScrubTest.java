@@ -4,6 +4,7 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
@@ -12,7 +13,6 @@ import io.shardfence.protocol.wire.ScrubStatus;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
-import io.shardfence.routing.DataResult;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;

@@ -4,6 +4,7 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.env.Lane;
@@ -21,7 +22,6 @@ import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;

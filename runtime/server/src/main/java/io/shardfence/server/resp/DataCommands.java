@@ -1,9 +1,9 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import java.util.List;
 
 /** The commands that read and write rows. */

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

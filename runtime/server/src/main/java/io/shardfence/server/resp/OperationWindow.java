@@ -2,10 +2,10 @@ package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Comparator;

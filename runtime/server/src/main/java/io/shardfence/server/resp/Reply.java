@@ -3,7 +3,7 @@ package io.shardfence.server.resp;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.shardfence.routing.DataResult;
+import io.shardfence.client.DataResult;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
-import io.shardfence.routing.DataResult;
-import io.shardfence.routing.DataResult.Status;
 import io.shardfence.routing.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,8 +4,8 @@ import static io.shardfence.server.resp.TestConnection.encodeBulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Limits;
-import io.shardfence.routing.DataResult.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

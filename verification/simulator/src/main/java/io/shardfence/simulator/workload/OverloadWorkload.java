@@ -1,8 +1,8 @@
 package io.shardfence.simulator.workload;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.Violation;

@@ -2,8 +2,8 @@ package io.shardfence.simulator.workload;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
-import io.shardfence.routing.DataResult;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;

@@ -1,10 +1,10 @@
-package io.shardfence.routing;
+package io.shardfence.client;
 
 import com.google.protobuf.ByteString;
 
 /**
  * The final result of a read or write. {@code value} is set by a GET that found its row, and {@code reason} by every
- * failure.
+ * failure. Programs import it, so it keeps this package.
  */
 public record DataResult(Status status, ByteString value, String reason) {
     /** Every failure but {@code UNKNOWN} means that a write was not applied and never will be. */
@@ -27,7 +27,7 @@ public record DataResult(Status status, ByteString value, String reason) {
     public static final DataResult NO_REPLY_SPACE =
             createFailure(Status.OVERLOADED, "the value may exceed the space that was reserved for it");
 
-    static DataResult createFailure(Status status, String reason) {
+    public static DataResult createFailure(Status status, String reason) {
         return new DataResult(status, ByteString.EMPTY, reason);
     }
 
