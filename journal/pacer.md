@@ -74,9 +74,26 @@ The model had missed five things. The first four were changed together, so their
 
 Larger pieces (two to a window) and a window floor of 1.5 times changed nothing measurable. A rebuild starved at the minimum rate under unrelated noise, so rebuilds have a higher one.
 
+Whole phases, on a fresh cluster, then showed a sixth fault. In a process's first job the exports raised the latency before any byte had flowed, which presumably set a plateau near the
+minimum: the first commit came after 9 s. Now cuts of a rate that was hardly used are undone at once, and it came within 2 s. Undoing every cut while in debt was tried on the model,
+and raised the ratio under stalls from 1.26 to 1.58.
+
+| Rebalance, one run each | MiB/s | Share | Ratio of p99: phase, worst 5 s |
+|---|---|---|---|
+| Before that change | 39 | 28% | 1.50, 2.41 |
+| After | 43 | 30% | 1.36, 1.83 |
+
+`docs/transfers.md` has the other phases of the second run. **The target of 60% is missed**, as are 80% without users, 5 CPU-seconds a GiB, and a longest write of 100 ms (85 to 225).
+That rebalance ran at about 60 MiB/s for 30 s, and took 19 s for its last fifth; the cause of that tail is not established. Later rebalances of the same processes were faster, so
+the ratios of `stops` and `step-down` to it (1.26 and 1.49) flatter them. Even without any rate, 1 MiB windows gave at most 85 MiB/s, at 2.6 times the p99. So more needs fewer CPU-seconds a byte, not another control law.
+
+After an abort the p99 of each 2 s stayed within 17 to 24 ms, but `write_p99_normal_after_s` was 21 in both runs. One slow second sets that figure, and its cause was not traced.
+
 ## Limits
 
 - The machines' tunnels cost 4 to 6 CPU-seconds a GiB in each direction, outside the server. With them, latency rises before the link is full, and the pacer gives up throughput.
+- Exports of copies are bounded by their number, not paced.
+- Moves of tiny chunks cost more than their bytes, so the minimum rate may be too high for them. That was not measured.
 - A machine that loses a third of its time to the hypervisor stays near its minimum rate, and slows its shards' chains.
 - Where transfers cause rare stalls of 40 ms, the worst 5 s are 2.1 to 2.9 times the baseline, and one seed in three exceeds 1.5 over the phase: the pacer learns of a stall by causing it, and two fill 1% of a window.
 - Compaction is not measured apart. It runs in the pauses too, so it is part of the baseline, and the store's deadlines pace it.

@@ -43,4 +43,6 @@ that one replica receives, the donor's share included, in three rounds after the
 |---|---|---|---|---|---|
 | 1.0 to 1.1 | 1.6 to 1.9 | 1.3 | 0.5 to 0.6 | 4.6 to 5.0 | 0.21 GiB |
 
+On the machines of `dense`, with TLS, a recipient's whole process took 7.1 CPU-seconds a GiB without users, and 9 to 13 with them. The target of 5 is missed.
+
 `RandomTransferTest` passed 1,500 seeds of loss, duplication, reordering, cut links, restarts, full and stalled disks, and lost, torn and corrupt files.
