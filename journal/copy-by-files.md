@@ -30,6 +30,13 @@ The simulator then found, in 2 of 5,000 seeds, that a replica waited for ever fo
 came at rates of about 1 in 10,000 seeds: a holder whose disk hung; a replica that had once lacked space for the file; and a member that died after it had flushed the
 entry, so that no quorum could say so. The leader's quorum index now says it, and no budget deletes a file before that index has passed it.
 
+## Two damaged disks within one fetch
+
+In 1 of 40,000 seeds a shard stopped for good. A file was on two of three replicas. One's copy was damaged while it restarted, and 231 ms later the other's disk was
+emptied. The simulator had let the second fault strike because the first replica had its log back, although it had not yet applied the entry, and so had not
+noticed the damage. The promise covers one wrong disk at a time, so the simulator now waits until the replica has applied what it recovered. `status` and
+`node can-restart` do not yet wait for that, and nothing repairs a shard whose log names a file that no replica has.
+
 ## Changed keys
 
 The donor kept one record for each write, so 1.2 GiB of overwrites under a hold made a 20 MiB copy send 1.2 GiB.

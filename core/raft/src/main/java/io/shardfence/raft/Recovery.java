@@ -40,6 +40,7 @@ final class Recovery {
     /** When each peer last asked from an empty disk. Such a peer knows no members, so it sends no heartbeats. */
     private final Map<Integer, Long> emptyDiskRequestTimesMs = new TreeMap<>();
 
+    private long recoveredIndex;
     private Phase phase = Phase.ASKING;
     private RaftRecoveryReply floor = RaftRecoveryReply.getDefaultInstance();
     /**
@@ -76,6 +77,11 @@ final class Recovery {
 
     boolean isComplete() {
         return phase == Phase.COMPLETE;
+    }
+
+    /** Until then the replica may lack table files that its recovered entries name. */
+    boolean hasAppliedRecoveredLog() {
+        return isComplete() && group.applier.getAppliedIndex() >= Math.min(recoveredIndex, group.log.getLastIndex());
     }
 
     boolean hasEnoughAnswers() {
@@ -175,6 +181,7 @@ final class Recovery {
         }
         if (group.state.initialized) {
             phase = Phase.COMPLETE;
+            recoveredIndex = group.log.getLastIndex();
             answers.clear();
             reportedCommit = RaftAppliedState.getDefaultInstance();
             group.election.onRecovered();
