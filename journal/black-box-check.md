@@ -79,3 +79,14 @@ a snapshot's later tables, passed `dense-short`: there 8 of 9 tables are the fir
 | A rebuild of 64 MiB took 50 s, and a follower was unusable for 47 s after a short pause | On a busy machine the pacer fell to 1.4 MiB/s, also for work that restores a spare replica. That work now has a higher minimum rate. |
 | During an unfinished restore, `status` said "5 of 5 shards serving" | It now says 0. |
 | `full-disk` timed out waiting for a node to exit | A node now survives a full disk. The scenario requires that it stays up, fails `health`, and recovers without a restart. Its first form waited for the log itself to be blocked. That took 44 s on a coordinator, and timed out once a follower without space got no more entries, so it waits for any failed write. |
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 0aa983b | 4101, 1 | `short`, `bulk`, `disks`, `shard-quorum`, `membership` and `crashes` passed. `dense` had no wrong answer, but its first form never read two replicas. |
+| 28f1e28 | 4102, 2 to 5 | `dense`, `dense-short` twice, `bulk`, `overload` and the rewritten `full-disk` passed. `dense-membership` found the failing backups. |
+| 0516ff8 | 4, 6, 7 | `dense-membership` twice and `dense` passed. |
+| 9eb76cb | 4103, 4104 | Everything but `short`, `dense`, `dense-membership` and `no-quorum` ran and passed, `full-disk` in its second form. |
+| cd96b18 | 11, 12 | `dense`, `dense-membership`, `short`, `bulk` and `disks` passed. |
+| c9705ff | 13, 14 | `dense`, `dense-membership` and `short` passed. |
+
+`no-quorum` was not run.

@@ -91,7 +91,7 @@ One workload's figures are no longer comparable with its earlier ones.
 **Method.** A model that wrote none of the changes read the diff of every modified or deleted test, of the simulator, the checker, the model's
 properties and the black-box check. The verdicts are reasoning from the diffs. The fakes' own code was not read.
 
-**Result.** No liveness timeout was raised and no seed was dropped. One check had become weaker, and was restored.
+**Result.** No liveness timeout was raised and no seed was dropped. One check had become weaker, and was restored. The interval in which a disk counts as wrong is longer, and stays so.
 
 | Change | Verdict |
 |---|---|
@@ -104,6 +104,7 @@ properties and the black-box check. The verdicts are reasoning from the diffs. T
 | `CounterexampleReplay` asks the deposed leader for the outcome instead of retrying | **As strict.** A retry now always passes through the log, and the race must still be found. |
 | `RegressionTest` and `NetworkFaults` also drop relayed heartbeats | **Needed.** The relay would otherwise undo the fault. |
 | `RandomFaultRun` and `WrongDisks` count a disk as wrong until it is rebuilt | **As strict on the promise**, which ends when the replica has caught up. The runs also gained paused applying, write stalls, requested rebuilds and lost files. |
+| `WrongDisks` also waits until the replica has applied its recovered log | **A valid correction, but weaker.** The first disk still lacked a table file when the second was emptied. Yet in 0.2.0 having the log was enough, and `health` calls the replica usable in that interval. |
 | One seed in 29 restores instead of running the ordinary workload; a start of the default hold is a plain start | **Slightly less of the old coverage.** `HoldActionsTest` covers `--all`. |
 | `SnapshotTest`, `UncommittedSuffixTest`, `KnownRaftFaultsTest`, `StatusTruthTest` | **As strict or stricter** on the new protocol. Late messages may now abandon no transfer, where three were expected. |
 | `SegmentedLogStoreTest` waits for the same segment count | **As strict on size.** Relocation is now asynchronous. |
