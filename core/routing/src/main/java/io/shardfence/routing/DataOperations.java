@@ -348,7 +348,7 @@ final class DataOperations {
     /** Sheds the operation after a few retries, unless more retries can still turn UNKNOWN into a definite result. */
     private void onOverload(PendingOperation operation, Result result, long nowMs) {
         String cause = result.getStorageCongested()
-                ? "refuses writes, because its leader's disk is nearly full or too slow"
+                ? "refuses writes, because a replica's disk is nearly full or too slow"
                 : "has a full queue";
         if (!result.getStorageCongested()) {
             env.tracer().hitProbe(ClientProbe.SERVER_QUEUE_FULL);

@@ -49,6 +49,7 @@ final class CopySender {
 
     private @Nullable RecentChanges recentChanges;
     private boolean probeNeeded;
+    private boolean lacksTableSpace;
     /** Why the recipient has not taken the latest request. */
     private CopyWaitReason recipientWait = CopyWaitReason.COPY_WAIT_REASON_NONE;
 
@@ -222,6 +223,8 @@ final class CopySender {
     private CopyWaitReason getWaitReason() {
         if (!isActive() || recipientWait != CopyWaitReason.COPY_WAIT_REASON_NONE) {
             return isActive() ? recipientWait : CopyWaitReason.COPY_WAIT_REASON_NONE;
+        } else if (lacksTableSpace && source.needsTable(cursor)) {
+            return CopyWaitReason.COPY_WAIT_REASON_DONOR_DISK_FULL;
         } else if (isDelayingWrites()) {
             return CopyWaitReason.COPY_WAIT_REASON_HOT_ROWS;
         } else if (!requests.isEmpty() || buildRelease != null || (cursor.getScanComplete() && isCaughtUp())) {
@@ -264,8 +267,11 @@ final class CopySender {
         long changeCount = copy.getChangeCount();
         source.buildBatch(cursor, maxBytes, batch -> {
             buildRelease = null;
+            lacksTableSpace = batch == null;
             if (batch == null) {
                 release.run();
+                // This move may be all that can free the disk.
+                source.disableTables();
                 retryTimeMs = server.getNowMs() + DISK_FULL_BACKOFF_MS;
                 return;
             }

@@ -4,6 +4,7 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -11,6 +12,7 @@ import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
@@ -22,6 +24,7 @@ import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.OperatorClient;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -99,6 +102,9 @@ final class LivenessPhase {
             }
             if (view.orElseThrow().getCopies().isEmpty()) {
                 return Optional.empty();
+            }
+            if (view.orElseThrow().getCopies().stream().anyMatch(copy -> copy.getMoveId() != 0)) {
+                return Optional.of("a move has not closed under the final stop");
             }
             simulation.requireOutcome(Commands.createStartByHold(createId(), "final"), OutcomeStatus.OUTCOME_STATUS_OK);
             waitUntilIdle();
@@ -216,11 +222,22 @@ final class LivenessPhase {
 
     /** {@link Quiescence} checks that every replica change ends which needs no faulty node. */
     private boolean isBlockedByFaultyNode(StatusReply status) {
-        return !faultyNodes.isEmpty()
-                && status.getPendingReplicaWorkCount() > 0
+        return status.getPendingReplicaWorkCount() > 0
+                && status.getPendingReplicaWorkList().stream().allMatch(this::needsFaultyNode)
                 && status.getPendingChunkWorkCount() == 0
                 && status.getUnavailableShardCount() == 0
                 && !status.hasBalancerForecast();
+    }
+
+    private boolean needsFaultyNode(String pendingWork) {
+        Topology topology = cluster.getTopology();
+        if (pendingWork.endsWith("moving a replica or a leader")) {
+            return topology.getShardsList().stream()
+                    .anyMatch(shard -> Topologies.isChangingReplicas(shard)
+                            && !Collections.disjoint(shard.getTargetReplicasList(), faultyNodes));
+        }
+        return topology.getNodesList().stream()
+                .anyMatch(node -> faultyNodes.contains(node.getId()) && pendingWork.endsWith(" on " + node.getName()));
     }
 
     private void takeSnapshots() {

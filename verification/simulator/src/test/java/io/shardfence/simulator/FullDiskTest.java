@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.raft.RaftLimits;
@@ -19,13 +21,17 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 has all chunks. With three servers, no replica can leave a full disk. A simulated process crashes if its disk has no byte left. */
 class FullDiskTest {
     private static final int CAPACITY_BYTES = 4 << 20;
     private static final ByteString VALUE = ByteString.copyFrom(new byte[8 << 10]);
     private static final int ROWS_PER_DISK = CAPACITY_BYTES / VALUE.size();
+    private static final int OVERFILL_ROW_COUNT = ROWS_PER_DISK * 3 / 2;
     private static final long WRITE_INTERVAL_MS = 30;
     private static final long TIMEOUT_MS = 2_000;
 
@@ -39,7 +45,8 @@ class FullDiskTest {
 
     @Test
     void fullFollowerKeepsItsReserveAndCatchesUpFromTheLog() {
-        SimulatedNode follower = overfillFollower();
+        startCluster(3);
+        SimulatedNode follower = overfillFollower("nearly full disk");
 
         follower.getDisk().resetCapacity();
         waitUntilRecovered(follower);
@@ -47,10 +54,73 @@ class FullDiskTest {
 
     @Test
     void fullFollowerRecoversAfterDeletions() {
-        SimulatedNode follower = overfillFollower();
+        startCluster(3);
+        SimulatedNode follower = overfillFollower("nearly full disk");
 
         assertThat(writeRows(OPERATION_KIND_DELETE, ROWS_PER_DISK)).isEqualTo(ROWS_PER_DISK);
         waitUntilRecovered(follower);
+    }
+
+    @Test
+    void fullFollowerRecoversAfterAMoveAway() {
+        startClusterWithCapacity(2 * CAPACITY_BYTES);
+        // The leader's disk is too small to retain the log for the follower.
+        SimulatedNode follower = overfillFollower("waiting for disk space");
+
+        beginReshard();
+        waitForCommit();
+        waitUntilEmptied(follower);
+        assertThat(getReplicas(0)).isEqualTo(replicas);
+        assertThat(writeRows(OPERATION_KIND_SET, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void replicaLeavesASmallDiskIfOtherServersHaveLargeOnes() {
+        startCluster(6);
+        SimulatedNode follower = replicas.get(2);
+        follower.getDisk().setCapacity(CAPACITY_BYTES);
+
+        assertThat(writeRows(OPERATION_KIND_SET, OVERFILL_ROW_COUNT)).isEqualTo(OVERFILL_ROW_COUNT);
+        assertThat(follower.isRunning()).isTrue();
+        assertThat(getReplicas(0)).hasSize(3).doesNotContain(follower);
+        beginReshard();
+        waitForCommit();
+        assertThat(follower.getDisk().getUsedByteCount()).isLessThan(CAPACITY_BYTES / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobFreesADonorWhoseDisksAreAllNearlyFull(boolean isDrain) {
+        startClusterWithCapacity(CAPACITY_BYTES * 3 / 2);
+        replicas.forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES));
+        int rowCount = writeRows(OPERATION_KIND_SET, 2 * ROWS_PER_DISK);
+        assertThat(rowCount).isBetween(ROWS_PER_DISK * 8 / 10, ROWS_PER_DISK);
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+        assertThat(writeRows(OPERATION_KIND_SET, 1)).isZero();
+
+        beginJob(isDrain ? Commands.createDrain("job", 0) : createReshard());
+        waitForCommit();
+        replicas.forEach(this::waitUntilEmptied);
+        assertThat(getReplicas(0)).isEqualTo(replicas);
+        assertThat(getRowByteCount(cluster.findShardLeader(1).orElseThrow(), 1))
+                .isGreaterThanOrEqualTo((long) rowCount * VALUE.size());
+        assertThat(writeRows(OPERATION_KIND_SET, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void jobNamesADonorThatLacksSpaceForItsSecondTableFile() {
+        startClusterWithCapacity(8 * CAPACITY_BYTES);
+        writeRows(OPERATION_KIND_SET, ROWS_PER_DISK);
+        FakeTableFiles files =
+                cluster.findShardLeader(0).orElseThrow().getStateStore().getTableFiles();
+        beginReshard();
+        simulation.waitUntil("the donor exported a file", () -> !files.listIds().isEmpty());
+        files.setLacksSpace(true);
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(simulation.readJob("job").getWaitingFor()).contains("disk space on the server that leads shard 0");
+        files.setLacksSpace(false);
+        waitForCommit();
     }
 
     @Test
@@ -91,15 +161,20 @@ class FullDiskTest {
         replicas = getReplicas(0);
     }
 
-    private SimulatedNode overfillFollower() {
-        startCluster(3);
+    /** Starts six servers whose disks are of equal size, so that no replica moves to another. */
+    private void startClusterWithCapacity(int capacityBytes) {
+        startCluster(6);
+        Stream.concat(replicas.stream(), getReplicas(1).stream())
+                .forEach(node -> node.getDisk().setCapacity(capacityBytes));
+    }
+
+    private SimulatedNode overfillFollower(String expectedReason) {
         SimulatedNode follower = replicas.get(2);
         follower.getDisk().setCapacity(CAPACITY_BYTES);
-        int rowCount = ROWS_PER_DISK * 3 / 2;
-        assertThat(writeRows(OPERATION_KIND_SET, rowCount)).isEqualTo(rowCount);
+        assertThat(writeRows(OPERATION_KIND_SET, OVERFILL_ROW_COUNT)).isEqualTo(OVERFILL_ROW_COUNT);
         assertThat(follower.isRunning()).isTrue();
         assertThat(follower.getDisk().getUsedByteCount()).isLessThan(CAPACITY_BYTES);
-        assertThat(simulation.readStatus().getProblems(0).getReason()).contains("nearly full disk");
+        assertThat(simulation.readStatus().getProblems(0).getReason()).contains(expectedReason);
         return follower;
     }
 
@@ -119,7 +194,15 @@ class FullDiskTest {
     }
 
     private void beginReshard() {
-        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(1)), OUTCOME_STATUS_OK);
+        beginJob(createReshard());
+    }
+
+    private static Command createReshard() {
+        return Commands.createReshard("job", "0%..100%", List.of(1));
+    }
+
+    private void beginJob(Command command) {
+        simulation.requireOutcome(command, OUTCOME_STATUS_OK);
         simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
     }
 
@@ -132,14 +215,21 @@ class FullDiskTest {
     private void waitUntilRecovered(SimulatedNode node) {
         simulation.waitWhile(() ->
                 simulation.readStatus().getProblemsList().stream().findFirst().map(String::valueOf));
-        long expectedByteCount = getRowByteCount(cluster.findShardLeader(0).orElseThrow());
+        long expectedByteCount = getRowByteCount(cluster.findShardLeader(0).orElseThrow(), 0);
         simulation.waitUntil(
                 "it applied the log",
-                () -> node.findShardState(0) != null && getRowByteCount(node) == expectedByteCount);
+                () -> node.findShardState(0) != null && getRowByteCount(node, 0) == expectedByteCount);
     }
 
-    private static long getRowByteCount(SimulatedNode node) {
-        return Objects.requireNonNull(node.findShardState(0)).getByteCount();
+    /** Stops the balancer, which would move chunks back. */
+    private void waitUntilEmptied(SimulatedNode node) {
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        waitUntilRecovered(node);
+        simulation.waitUntil("its space is free", () -> node.getDisk().getUsedByteCount() < CAPACITY_BYTES / 2);
+    }
+
+    private static long getRowByteCount(SimulatedNode node, int shard) {
+        return Objects.requireNonNull(node.findShardState(shard)).getByteCount();
     }
 
     private List<SimulatedNode> getReplicas(int shard) {

@@ -272,8 +272,14 @@ class FullSizeScenariosTest {
                             simulation.getOperator().takeSnapshot(current, OperatorClient.MAX_TIMEOUT_MS, callback)))
                     .isTrue();
         }
-        // The stop has kept the balancer's copies. A reshard of all chunks makes them obsolete, so no row of theirs may
-        // stay.
+        assertThat(cluster.findCoordinatorLeader()
+                        .orElseThrow()
+                        .getCoordinator()
+                        .getView()
+                        .getCopies())
+                .as("the stop keeps only the balancer's copies, without their moves")
+                .allMatch(copy -> copy.getJob().isEmpty() && copy.getMoveId() == 0);
+        // A reshard of all chunks makes those copies obsolete, so no row of theirs may stay.
         simulation.requireOutcome(Commands.createReshard("all", "0%..100%", 0), OUTCOME_STATUS_OK);
         simulation.requireOutcome(Commands.createAbort("abort-all", "all"), OUTCOME_STATUS_OK);
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, List.of()));

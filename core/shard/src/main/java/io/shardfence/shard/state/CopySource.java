@@ -34,7 +34,7 @@ public final class CopySource {
     private final ShardState state;
     private final Copy copy;
     private final byte[] recipientPrefix;
-    private final long minTableCopyBytes;
+    private long minTableCopyBytes;
     /** Abandons the read of the batch that is being built. */
     private @Nullable Runnable buildCleanup;
 
@@ -60,6 +60,11 @@ public final class CopySource {
     public boolean needsTable(CopyCursor cursor) {
         return !cursor.getScanComplete()
                 && (cursor.hasScanCursor() ? cursor.getUsesTables() : copy.byteCount >= minTableCopyBytes);
+    }
+
+    /** Makes a scan that has not begun send rows, which need no space on the donor's disk. */
+    public void disableTables() {
+        minTableCopyBytes = Long.MAX_VALUE;
     }
 
     /** Starts or ends the caching of changed keys, and returns the cache. */
