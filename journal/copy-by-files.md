@@ -34,8 +34,8 @@ entry, so that no quorum could say so. The leader's quorum index now says it, an
 
 In 1 of 40,000 seeds a shard stopped for good. A file was on two of three replicas. One's copy was damaged while it restarted, and 231 ms later the other's disk was
 emptied. The simulator had let the second fault strike because the first replica had its log back, although it had not yet applied the entry, and so had not
-noticed the damage. The promise covers one wrong disk at a time, so the simulator now waits until the replica has applied what it recovered. `status` and
-`node can-restart` do not yet wait for that, and nothing repairs a shard whose log names a file that no replica has.
+noticed the damage. The promise covers one wrong disk at a time, so the simulator now waits until the replica has applied what it recovered. An independent review pointed out that `status` and
+`node can-restart` called the replica usable in that window, so they now wait too. Nothing repairs a shard whose log names a file that no replica has.
 
 ## Changed keys
 

@@ -180,7 +180,7 @@ final class Follower {
                 .setAppliedIndex(group.applier.getAppliedIndex())
                 .setFlushedIndex(group.retention.getFlushedIndex())
                 .setLacksState(!group.applier.hasState())
-                .setBehind(behind)
+                .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
                 .setOutOfSpace(host.checkOutOfSpace())
                 .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
         if (group.snapshotReceiver.needsSnapshot()) {

@@ -87,6 +87,7 @@ final class MemberProbes {
         }
         boolean isCurrent = requiredIndex > 0
                 ? getDurableIndex(node) >= requiredIndex
+                        && (replicator == null || !replicator.getProgress().getBehind())
                 : replicator == null || replicator.isCaughtUp();
         return isCurrent ? ReplicaState.REPLICA_STATE_USABLE : ReplicaState.REPLICA_STATE_LAGGING;
     }

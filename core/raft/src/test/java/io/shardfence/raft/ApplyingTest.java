@@ -33,6 +33,22 @@ class ApplyingTest {
     }
 
     @Test
+    void restartedReplicaIsNotUsableUntilItHasAppliedItsRecoveredLog() {
+        cluster.commitCommands(5);
+        cluster.restartNode(3);
+        DigestMachine machine = cluster.getMachine(3);
+        machine.prepared = false;
+        cluster.waitUntil(() -> cluster.getNode(3).isRecovered());
+        cluster.scheduler.runFor(500);
+        assertThat(cluster.getReplica(1).areAllVotersUsable()).isFalse();
+
+        machine.prepared = true;
+        machine.replica.resumeApplying();
+
+        cluster.waitUntil(() -> cluster.getReplica(1).areAllVotersUsable());
+    }
+
+    @Test
     void retainedIndexWaitsForTheFlushOfEveryMember() {
         cluster.scheduler.runFor(10_000);
         cluster.getMachine(3).prepared = false;
