@@ -37,6 +37,24 @@ emptied. The simulator had let the second fault strike because the first replica
 noticed the damage. The promise covers one wrong disk at a time, so the simulator now waits until the replica has applied what it recovered. An independent review pointed out that `status` and
 `node can-restart` called the replica usable in that window, so they now wait too. Nothing repairs a shard whose log names a file that no replica has.
 
+## Still open
+
+Two of 100,000 seeds stall beside a permanently faulty server. In one, the leader lacks the file although no quorum is known to have flushed its entry, and the
+third member is paused; rebuilding after a timeout would end it, but the model's counterexample may then apply again. In the other, the recipient's leader goes on
+believing a `NO_SPACE` reply of a member that is alive and unreachable; that reply should expire.
+
+## On twelve machines
+
+| Build | MiB/s into a recipient without users | Under load | Donors' and recipients' device bytes for each moved byte, without users |
+|---|---|---|---|
+| First version | 51 | About 13 | 2.8 |
+| Deferred [reclamation](space-reclamation.md) and a chain that varies with the file, measured together | 80 | 7 | 1.9 |
+| The [pacer's](pacer.md) window no longer collapses | 76 | 53 to 69 | 1.8 |
+
+These are single runs. The last two were on a cluster with rows that the driver did not count, left by a killed run, so their rates are up to 15% too low.
+That was first mistaken for discarded files. Without users the recipients peak at the link's 150 MiB/s; the mean is lost in the tail, where one pair of shards
+is left with its fixed share of the moves and carries 37 to 50 MiB/s. More files in flight for one pair, and sharing the last moves, are not tried.
+
 ## Changed keys
 
 The donor kept one record for each write, so 1.2 GiB of overwrites under a hold made a 20 MiB copy send 1.2 GiB.
