@@ -61,6 +61,7 @@ class ProbesTest(unittest.TestCase):
 
     def test_reports_partial_cluster_that_answers(self) -> None:
         connect = self.cleanup.enter_context(patch.object(interruptions, "RespConnection"))
+        self.cleanup.enter_context(patch.object(interruptions, "get_byte_count", return_value=0))
         self.session.cli.require_success.return_value.reply = {"restore": {"state": "unfinished"}, "shards": []}
         for reply, exit_code, is_broken in [("UNAVAILABLE", 3, False), (0, 3, True), ("UNAVAILABLE", 0, True)]:
             self.session.record.expectations.clear()
