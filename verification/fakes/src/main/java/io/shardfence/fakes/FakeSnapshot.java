@@ -1,11 +1,11 @@
 package io.shardfence.fakes;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreReader;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
+import io.shardfence.protocol.wire.TableFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,13 +71,11 @@ final class FakeSnapshot implements StoreSnapshot {
     }
 
     private TableExport writeTable(StateImage table, byte @Nullable [] nextKey) {
-        ByteString bytes = table.encodeTable();
-        if (!store.getTableFiles().hasSpace(bytes.size())) {
-            return TableExport.NO_SPACE;
+        if (table.entries().isEmpty()) {
+            return TableExport.NO_ROWS;
         }
-        return table.entries().isEmpty()
-                ? TableExport.NO_ROWS
-                : new TableExport(store.getTableFiles().addFile(bytes), table.byteCount(), nextKey, false);
+        TableFile file = store.getTableFiles().exportRows(table);
+        return file == null ? TableExport.FAILED : new TableExport(file, table.byteCount(), nextKey, false);
     }
 
     /** Returns the key that {@code visitor} refused, or null if it took all. */

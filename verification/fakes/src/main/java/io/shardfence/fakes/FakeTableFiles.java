@@ -16,6 +16,7 @@ public final class FakeTableFiles extends TableFiles {
     private final TableImage image;
     private final ArrayDeque<Runnable> operations = new ArrayDeque<>();
     private boolean lacksSpace;
+    private boolean damagesExports;
     private int maxPieceBytes = super.getMaxPieceBytes();
 
     public FakeTableFiles(FakeProcess process, FakeDisk disk) {
@@ -32,6 +33,11 @@ public final class FakeTableFiles extends TableFiles {
         this.lacksSpace = lacksSpace;
     }
 
+    /** Makes every second export suffer damage, at a random step between reading its rows and sending it. */
+    public void setDamagesExports(boolean damagesExports) {
+        this.damagesExports = damagesExports;
+    }
+
     /** Makes small files travel in several pieces. */
     public void setMaxPieceBytes(int byteCount) {
         maxPieceBytes = byteCount;
@@ -44,7 +50,19 @@ public final class FakeTableFiles extends TableFiles {
 
     /** Adds a temporary file at once, as an export does. */
     public TableFile addFile(ByteString bytes) {
-        TableFile table = describeBytes(process.getRandom().nextLong(), bytes);
+        return storeExport(describeBytes(process.getRandom().nextLong(), bytes), bytes);
+    }
+
+    /** Returns null if the export failed. */
+    @Nullable
+    TableFile exportRows(StateImage rows) {
+        FakeExport export = new FakeExport(
+                rows, process.getRandom(), damagesExports && process.getRandom().nextBoolean());
+        TableFile table = export.verifyRows(rows.digestRows());
+        return table == null || !hasSpace(table.getByteCount()) ? null : storeExport(table, export.getBytes());
+    }
+
+    private TableFile storeExport(TableFile table, ByteString bytes) {
         if (!process.isCrashed()) {
             image.contents.put(table.getId(), bytes);
         }
@@ -140,7 +158,7 @@ public final class FakeTableFiles extends TableFiles {
         disk.scheduleTableOperation(process, () -> operations.remove().run());
     }
 
-    private static TableFile describeBytes(long id, ByteString bytes) {
+    static TableFile describeBytes(long id, ByteString bytes) {
         TableChecksum checksum = new TableChecksum();
         bytes.asReadOnlyByteBufferList().forEach(checksum::update);
         return checksum.toTableFile(id);

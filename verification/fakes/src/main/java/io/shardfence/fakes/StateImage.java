@@ -1,6 +1,7 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.RowDigest;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreReader;
 import java.nio.ByteBuffer;
@@ -39,6 +40,12 @@ record StateImage(TreePMap<byte[], byte[]> entries, long byteCount) implements S
                         .putInt(rows.hashCode())
                         .array())
                 .concat(rows);
+    }
+
+    RowDigest digestRows() {
+        RowDigest digest = new RowDigest();
+        entries.forEach((key, value) -> digest.addRow(ByteBuffer.wrap(key), ByteBuffer.wrap(value)));
+        return digest;
     }
 
     /** Returns the range from the first key to the last, of an image that is not empty. */

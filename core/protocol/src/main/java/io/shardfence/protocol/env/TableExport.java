@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param table a temporary file of {@link TableFiles}, which the caller must delete; null if there were no rows
  * @param rowByteCount the length of the file's keys and values, before compression
  * @param nextKey the snapshot's key of the first row left out, or null if none is
- * @param failed the disk had no space, nothing was exported, and the caller may retry later
+ * @param failed there was no space, or the file was damaged; nothing was exported, and the caller may retry later
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record TableExport(@Nullable TableFile table, long rowByteCount, byte @Nullable [] nextKey, boolean failed) {
     public static final TableExport NO_ROWS = new TableExport(null, 0, null, false);
-    public static final TableExport NO_SPACE = new TableExport(null, 0, null, true);
+    public static final TableExport FAILED = new TableExport(null, 0, null, true);
 }

@@ -78,7 +78,7 @@ final class RocksSnapshot implements StoreSnapshot {
                 .hasTemporarySpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
         submitCall(context.threads().exporters, () -> {
             TableExport export =
-                    hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.NO_SPACE;
+                    hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.FAILED;
             context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
         });
     }
@@ -101,7 +101,7 @@ final class RocksSnapshot implements StoreSnapshot {
                             && writer.addRow(StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix), cursor)));
         } catch (RocksDBException e) {
             if (StateDatabase.isDiskFull(e.getStatus())) {
-                return TableExport.NO_SPACE;
+                return TableExport.FAILED;
             }
             throw e;
         }

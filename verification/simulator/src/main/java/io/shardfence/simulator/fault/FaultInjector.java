@@ -176,6 +176,7 @@ public final class FaultInjector {
 
             case COPY_DAMAGE -> networkFaults.damageCopyBatches();
             case PIECE_DAMAGE -> networkFaults.damageTablePieces();
+            case EXPORT_DAMAGE -> NodeFaults.damageExports(node);
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);

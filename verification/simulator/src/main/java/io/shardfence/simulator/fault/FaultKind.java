@@ -31,6 +31,8 @@ public enum FaultKind {
     COPY_DAMAGE(1),
     /** Changes a byte of pieces of table files, as a corrupt source would. */
     PIECE_DAMAGE(1),
+    /** Damages the target's exports, also before any checksum is taken. */
+    EXPORT_DAMAGE(2),
     /** Keeps new topologies from the target, so that it acts on an old one. */
     TOPOLOGY_LOSS(3),
     DISK_STALL(3),

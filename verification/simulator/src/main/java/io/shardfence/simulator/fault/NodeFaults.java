@@ -2,6 +2,7 @@ package io.shardfence.simulator.fault;
 
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeProcess;
+import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -40,6 +41,15 @@ public final class NodeFaults {
             process.crash();
             node.start();
         };
+    }
+
+    static Runnable damageExports(SimulatedNode node) {
+        if (!node.isRunning()) {
+            return () -> {};
+        }
+        FakeTableFiles files = node.getStateStore().getTableFiles();
+        files.setDamagesExports(true);
+        return () -> files.setDamagesExports(false);
     }
 
     static Runnable congestDisk(SimulatedNode node) {
