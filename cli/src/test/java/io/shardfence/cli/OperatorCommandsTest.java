@@ -164,6 +164,20 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void latencyBudgetTakesFractionsOfAMillisecondAndUnlimitedButNotZero() {
+        CLUSTER.runJson(0, "balancer", "set", "--latency-budget", "1.5ms");
+        assertThat(CLUSTER.runJson(0, "balancer", "show")
+                        .findValue("latency_budget_us")
+                        .asLong())
+                .isEqualTo(1500);
+        CLUSTER.runJson(0, "balancer", "set", "--latency-budget", "unlimited");
+        CLUSTER.runCli("balancer", "set", "--latency-budget", "0ms").expectExitCode(2);
+
+        assertThat(CLUSTER.runCli("balancer", "show").out()).containsPattern("Latency budget: +unlimited");
+        CLUSTER.runJson(0, "balancer", "set", "--latency-budget", "5000us");
+    }
+
+    @Test
     void balancerTakesTheSameMoveLimitAsTheClusterFile() {
         String original = CLUSTER.runJson(0, "balancer", "show")
                 .findValue("max_concurrent_moves")

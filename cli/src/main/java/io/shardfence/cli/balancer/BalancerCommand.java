@@ -6,6 +6,8 @@ import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.LatencyBudgetOption;
+import io.shardfence.cli.support.LatencyBudgets;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.Command;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @CommandLine.Command(
@@ -39,6 +42,7 @@ public final class BalancerCommand extends CommandGroup {
                     "\n",
                     "Concurrent moves: " + settings.getMaxConcurrentMoves(),
                     "Rate per server:  " + Sizes.formatRate(settings.getServerBytesPerSecond()),
+                    "Latency budget:   " + LatencyBudgets.formatBudget(settings.getLatencyBudgetUs()),
                     "Windows:          " + Text.escapeUnprintable(windows),
                     "Repair timeout:   " + Durations.formatMillis(settings.getRepairTimeoutMs()),
                     "Stop grace:       " + Durations.formatMillis(settings.getStopGraceMs()));
@@ -56,6 +60,9 @@ public final class BalancerCommand extends CommandGroup {
                 converter = Sizes.class,
                 description = "The copy rate out of each server, like 50MiB/s, or 'unlimited'.")
         private @Nullable Long serverBytesPerSecond;
+
+        @Mixin
+        private LatencyBudgetOption latencyBudget = new LatencyBudgetOption();
 
         @Option(
                 names = "--windows",
@@ -105,6 +112,7 @@ public final class BalancerCommand extends CommandGroup {
             if (serverBytesPerSecond != null) {
                 settings.setServerBytesPerSecond(serverBytesPerSecond);
             }
+            latencyBudget.findBudgetUs().ifPresent(settings::setLatencyBudgetUs);
             if (repairTimeout != null) {
                 settings.setRepairTimeoutMs(repairTimeout.toMillis());
             }

@@ -4,6 +4,7 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.cli.support.ShardLists;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
@@ -15,6 +16,7 @@ import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.PlanReply;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code reshard} and {@code drain} share. */
@@ -32,6 +34,9 @@ abstract class BeginJobCommand extends ChangeCommand {
             description = "Begin throttled to this copy rate, like 50MiB/s.")
     private long bytesPerSecond;
 
+    @Mixin
+    private LatencyBudgetOption latencyBudget = new LatencyBudgetOption();
+
     abstract Command.Builder createJob();
 
     @Override
@@ -42,6 +47,12 @@ abstract class BeginJobCommand extends ChangeCommand {
         } else if (bytesPerSecond != 0) {
             command.getReshardBuilder().setBytesPerSecond(bytesPerSecond);
         }
+        latencyBudget
+                .findBudgetUs()
+                .ifPresent(
+                        command.hasDrain()
+                                ? command.getDrainBuilder()::setLatencyBudgetUs
+                                : command.getReshardBuilder()::setLatencyBudgetUs);
         if (dryRun) {
             PlanReply plan = admin.getPlan(command.build());
             printResult(plan, () -> describePlan(plan));

@@ -3,12 +3,14 @@ package io.shardfence.cli.job;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.CommandGroup;
+import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.UpdateJobCommand;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -58,10 +60,16 @@ public final class JobCommand extends CommandGroup {
                 description = "The chunks that the job copies at once; 0 removes the limit.")
         private @Nullable Integer maxConcurrentMoves;
 
+        @Mixin
+        private LatencyBudgetOption latencyBudget = new LatencyBudgetOption();
+
         @Override
         protected int runCommand(AdminClient admin) {
-            if (bytesPerSecond == null && maxConcurrentMoves == null) {
-                throw new IllegalArgumentException("give --rate, --max-concurrent-moves or both");
+            if (bytesPerSecond == null
+                    && maxConcurrentMoves == null
+                    && latencyBudget.findBudgetUs().isEmpty()) {
+                throw new IllegalArgumentException(
+                        "give at least one of --rate, --max-concurrent-moves and --latency-budget");
             }
             UpdateJobCommand.Builder update = UpdateJobCommand.newBuilder();
             if (bytesPerSecond != null) {
@@ -70,6 +78,7 @@ public final class JobCommand extends CommandGroup {
             if (maxConcurrentMoves != null) {
                 update.setMaxConcurrentMoves(maxConcurrentMoves);
             }
+            latencyBudget.findBudgetUs().ifPresent(update::setLatencyBudgetUs);
             return updateJob(admin, update, "Changed the limits of");
         }
     }

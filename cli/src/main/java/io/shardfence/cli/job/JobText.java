@@ -1,6 +1,7 @@
 package io.shardfence.cli.job;
 
 import io.shardfence.cli.support.Durations;
+import io.shardfence.cli.support.LatencyBudgets;
 import io.shardfence.cli.support.ShardLists;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
@@ -35,7 +36,10 @@ public final class JobText {
         String timing = job.hasEndTimeUs()
                 ? "Duration: " + Durations.formatMillis((job.getEndTimeUs() - job.getBeginTimeUs()) / 1_000)
                 : "Limits:   rate " + Sizes.formatRate(job.getBytesPerSecond()) + ", concurrent moves "
-                        + (job.getMaxConcurrentMoves() == 0 ? "unlimited" : job.getMaxConcurrentMoves());
+                        + (job.getMaxConcurrentMoves() == 0 ? "unlimited" : job.getMaxConcurrentMoves())
+                        + (job.hasLatencyBudgetUs()
+                                ? ", latency budget " + LatencyBudgets.formatBudget(job.getLatencyBudgetUs())
+                                : "");
         return String.join(
                 "\n",
                 "Job " + Text.quoteForShell(job.getId()) + ": " + describeState(job),

@@ -10,9 +10,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses and formats durations such as {@code 500ms}, {@code 1.5s}, {@code 10m}, {@code 2h} and {@code 1d}. */
 public final class Durations implements ITypeConverter<Duration> {
-    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m|h|d)");
-    private static final Map<String, Long> UNIT_MS =
-            Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(us|ms|s|m|h|d)");
+    private static final Map<String, Long> UNIT_US = Map.of(
+            "us", 1L, "ms", 1_000L, "s", 1_000_000L, "m", 60_000_000L, "h", 3_600_000_000L, "d", 86_400_000_000L);
     private static final long MAX_DURATION_MS = 365 * 86_400_000L;
 
     /** For an option that a duration of zero turns off. */
@@ -28,15 +28,19 @@ public final class Durations implements ITypeConverter<Duration> {
         return parseDuration(text, 1);
     }
 
-    private static Duration parseDuration(String text, long minDurationMs) {
+    /** Returns the milliseconds of {@code text}, with their fraction. */
+    static BigDecimal parseMillis(String text) {
         Matcher matcher = DURATION.matcher(text);
         if (!matcher.matches()) {
             throw new TypeConversionException(
-                    "'" + text + "' is not a duration with a unit (ms, s, m, h, d), like 30s");
+                    "'" + text + "' is not a duration with a unit (us, ms, s, m, h, d), like 30s");
         }
-        long durationMs = new BigDecimal(matcher.group(1))
-                .multiply(BigDecimal.valueOf(UNIT_MS.getOrDefault(matcher.group(2), 0L)))
-                .longValue();
+        return new BigDecimal(matcher.group(1))
+                .multiply(BigDecimal.valueOf(UNIT_US.getOrDefault(matcher.group(2), 0L), 3));
+    }
+
+    private static Duration parseDuration(String text, long minDurationMs) {
+        long durationMs = parseMillis(text).longValue();
         if (durationMs < minDurationMs || durationMs > MAX_DURATION_MS) {
             throw new TypeConversionException(
                     "the duration must be from " + minDurationMs + "ms to 365d, but is " + text);

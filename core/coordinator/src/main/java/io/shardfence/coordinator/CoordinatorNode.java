@@ -28,6 +28,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
@@ -205,18 +206,18 @@ public final class CoordinatorNode implements Endpoint {
         liveness.onHeartbeat(peer, heartbeat);
         Leader leader = getLeader();
         if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {
-            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, getServerBytesPerSecond());
+            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, findSettings());
         }
         if (leader != null && peer > 0) {
             leader.onHeartbeat(peer, heartbeat);
         } else if (peer > 0) {
-            relay.onHeartbeat(peer, heartbeat, topology, getServerBytesPerSecond());
+            relay.onHeartbeat(peer, heartbeat, topology, findSettings());
         }
     }
 
-    private long getServerBytesPerSecond() {
+    private @Nullable Settings findSettings() {
         ClusterState state = machine == null ? null : machine.getState();
-        return state == null ? 0 : state.getSettings().getServerBytesPerSecond();
+        return state == null ? null : state.getSettings();
     }
 
     private void runTick() {

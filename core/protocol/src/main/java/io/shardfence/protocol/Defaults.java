@@ -4,6 +4,7 @@ package io.shardfence.protocol;
 public final class Defaults {
     public static final String HOLD_NAME = "default";
     public static final int MAX_CONCURRENT_MOVES = 250;
+    public static final long LATENCY_BUDGET_US = 5_000;
 
     private Defaults() {}
 }

@@ -14,5 +14,8 @@ public final class Limits {
     public static final int MAX_COORDINATOR_COUNT = 9;
     public static final int MAX_CONCURRENT_MOVES = 100_000;
 
+    public static final long MIN_LATENCY_BUDGET_US = 100;
+    public static final long MAX_LATENCY_BUDGET_US = 60_000_000;
+
     private Limits() {}
 }

@@ -58,7 +58,9 @@ record BalancerQueries(
             return Optional.of("the end of the restore");
         }
         if (opener.getSlotCount("") > 0) {
-            return WaitReasons.explainMoves(copies);
+            return WaitReasons.explainMoves(copies)
+                    .or(() -> TransferLimits.explainLimit(
+                            context, copies, context.state().getSettings().getLatencyBudgetUs()));
         }
         if (!balancer.isWindowOpen()) {
             return Optional.of("the next daily window");

@@ -42,6 +42,7 @@ final class Directives {
                 .setMapVersion(copy.getMapVersion());
         if (tracked.job != null && copy.isOpen()) {
             directive.setBytesPerSecond(tracked.job.throttle.getCopyBytesPerSecond());
+            tracked.job.latencyBudgetUs.ifPresent(directive::setLatencyBudgetUs);
         }
         if (!tracked.getSide(shard).knowsRanges) {
             for (int index = 0; index < copy.getRangeCount(); index++) {

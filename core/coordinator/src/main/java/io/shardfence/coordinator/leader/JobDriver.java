@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.JobProgress;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Drives one job on the leader. It outlives the job until the job's last move has closed. */
@@ -18,6 +19,9 @@ abstract class JobDriver {
     final JobThrottle throttle = new JobThrottle();
     final Set<TrackedCopy> copies = new LinkedHashSet<>();
     final ProgressMeter meter;
+    /** The job's own latency budget, as its directives carry it. */
+    OptionalLong latencyBudgetUs = OptionalLong.empty();
+
     private final Proposer proposer;
     private boolean commitProposed;
 

@@ -53,6 +53,7 @@ final class JobDrivers {
             if (driver.throttle.getBytesPerSecond() != job.getDescription().getBytesPerSecond()) {
                 shareRate(job, driver);
             }
+            publishLatencyBudget(job, driver);
             if (context.state().canOpenMoves(job.getId())) {
                 int slotCount = opener.getSlotCount(job.getId());
                 driver.advanceJob(job);
@@ -77,6 +78,13 @@ final class JobDrivers {
         drivers.values()
                 .removeIf(driver ->
                         driver.copies.isEmpty() && context.state().jobs.findActive(driver.id) == null);
+    }
+
+    private void publishLatencyBudget(ActiveJob job, JobDriver driver) {
+        if (!driver.latencyBudgetUs.equals(job.findLatencyBudgetUs())) {
+            driver.latencyBudgetUs = job.findLatencyBudgetUs();
+            driver.copies.stream().filter(tracked -> tracked.copy.isOpen()).forEach(directives::publishCopy);
+        }
     }
 
     private void shareRate(ActiveJob job, JobDriver driver) {

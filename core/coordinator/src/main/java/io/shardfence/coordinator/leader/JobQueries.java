@@ -39,6 +39,11 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
         } else {
             WaitReasons.explainShards(context, driver.getRequiredShards(active))
                     .or(() -> WaitReasons.explainMoves(driver.copies))
+                    .or(() -> TransferLimits.explainLimit(
+                            context,
+                            driver.copies,
+                            active.findLatencyBudgetUs()
+                                    .orElse(context.state().getSettings().getLatencyBudgetUs())))
                     .or(() -> explainIdleJob(active, driver))
                     .ifPresent(described::setWaitingFor);
         }

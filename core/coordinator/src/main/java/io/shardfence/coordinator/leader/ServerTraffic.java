@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.leader;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import java.util.stream.IntStream;
 
 /** Adds up the load that copies put on each server: a donor's leader sends it, and each replica of a recipient receives it. */
 final class ServerTraffic {
@@ -39,6 +40,18 @@ final class ServerTraffic {
             load = Math.min(load, receivedByNode.get(node));
         }
         return load;
+    }
+
+    /** Returns the servers that send or receive. */
+    IntStream streamNodes() {
+        return IntStream.concat(
+                        sentByNode.keySet().intStream(), receivedByNode.keySet().intStream())
+                .distinct();
+    }
+
+    /** Returns the load of {@code node} in its busier direction. */
+    long getNodeLoad(int node) {
+        return Math.max(sentByNode.get(node), receivedByNode.get(node));
     }
 
     /** Returns the load of the busiest server, in its busier direction. */

@@ -1,7 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.protocol.env.Lane;
-import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -21,7 +21,7 @@ final class TopologyPublisher {
 
     TopologyPublisher(LeaderContext context) {
         this.context = context;
-        message = createMessage();
+        message = createMessage(context.state().getTopology());
     }
 
     /** Sends the topology to the servers of the old and the new version, if it changed, and returns whether it did. */
@@ -31,7 +31,7 @@ final class TopologyPublisher {
         if (previous.getVersion() == current.getVersion()) {
             return false;
         }
-        message = createMessage();
+        message = createMessage(context.state().getTopology());
         Stream.concat(previous.getNodesList().stream(), current.getNodesList().stream())
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .map(NodeInfo::getId)
@@ -57,12 +57,9 @@ final class TopologyPublisher {
         }
     }
 
-    /** A new server must know the rate limit before it creates its first replica, so the topology carries it. */
+    /** A new server must know its limits before it creates its first replica, so the topology carries them. */
     void onSettingsChanged() {
-        message = message.toBuilder()
-                .setCoordinatorHeartbeat(message.getCoordinatorHeartbeat().toBuilder()
-                        .setServerBytesPerSecond(context.state().getSettings().getServerBytesPerSecond()))
-                .build();
+        message = createMessage(message.getCoordinatorHeartbeat().getTopology());
     }
 
     void onDisconnect(int node) {
@@ -74,11 +71,11 @@ final class TopologyPublisher {
         context.env().network().send(node, Lane.CONTROL, message);
     }
 
-    private Envelope createMessage() {
+    private Envelope createMessage(Topology topology) {
         return Envelope.newBuilder()
-                .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder()
-                        .setTopology(context.state().getTopology())
-                        .setServerBytesPerSecond(context.state().getSettings().getServerBytesPerSecond()))
+                .setCoordinatorHeartbeat(
+                        ServerSettings.createHeartbeat(context.state().getSettings())
+                                .setTopology(topology))
                 .build();
     }
 }

@@ -11,11 +11,13 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator's network. It relays what it sends to a server that has recently used a relay itself. */
 public final class ServerLinks implements Network {
@@ -69,11 +71,10 @@ public final class ServerLinks implements Network {
 
     /** Acknowledges over the kind of path that {@code heartbeat} took, so that the server learns which links work. */
     public void acknowledgeHeartbeat(
-            int server, ServerHeartbeat heartbeat, boolean isRelayed, boolean isLeader, long serverBytesPerSecond) {
-        CoordinatorHeartbeat.Builder reply = CoordinatorHeartbeat.newBuilder().setAcknowledgement(true);
-        if (isLeader) {
-            reply.setFromLeader(true).setServerBytesPerSecond(serverBytesPerSecond);
-        }
+            int server, ServerHeartbeat heartbeat, boolean isRelayed, boolean isLeader, @Nullable Settings settings) {
+        CoordinatorHeartbeat.Builder reply = ServerSettings.createHeartbeat(isLeader ? settings : null)
+                .setAcknowledgement(true)
+                .setFromLeader(isLeader);
         Envelope acknowledgement =
                 Envelope.newBuilder().setCoordinatorHeartbeat(reply).build();
         if (!isRelayed) {

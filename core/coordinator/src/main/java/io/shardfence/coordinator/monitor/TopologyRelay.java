@@ -3,11 +3,12 @@ package io.shardfence.coordinator.monitor;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
-import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's answer to a server that stays behind. The leader may have joined after the server's topology version, and
@@ -24,24 +25,23 @@ public final class TopologyRelay {
         this.network = network;
     }
 
-    public void onHeartbeat(int node, ServerHeartbeat heartbeat, Topology applied, long serverBytesPerSecond) {
+    public void onHeartbeat(int node, ServerHeartbeat heartbeat, Topology applied, @Nullable Settings settings) {
         if (heartbeat.getTopologyVersion() >= applied.getVersion()) {
             outdatedHeartbeatCounts.remove(node);
         } else if (outdatedHeartbeatCounts.addTo(node, 1) + 1 >= HEARTBEATS_PER_RELAY) {
             outdatedHeartbeatCounts.remove(node);
-            sendTopology(node, applied, serverBytesPerSecond);
+            sendTopology(node, applied, settings);
         }
     }
 
-    private void sendTopology(int node, Topology applied, long serverBytesPerSecond) {
+    private void sendTopology(int node, Topology applied, @Nullable Settings settings) {
         if (!Topologies.listCoordinators(applied).contains(node)) {
             network.send(
                     node,
                     Lane.CONTROL,
                     Envelope.newBuilder()
-                            .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder()
-                                    .setTopology(applied)
-                                    .setServerBytesPerSecond(serverBytesPerSecond))
+                            .setCoordinatorHeartbeat(
+                                    ServerSettings.createHeartbeat(settings).setTopology(applied))
                             .build());
         }
     }

@@ -52,6 +52,7 @@ final class CommandValidator {
             case DRAIN -> {
                 checkShard("shard", command.getDrain().getShard());
                 checkRate(command.getDrain().getBytesPerSecond());
+                checkLatencyBudget(command.getDrain().getLatencyBudgetUs());
             }
             case ABORT -> checkName("job", command.getAbort().getJob());
             case UPDATE_JOB -> checkJobUpdate(command.getUpdateJob());
@@ -115,18 +116,33 @@ final class CommandValidator {
         problems.checkRange("the number of shards in to", reshard.getToCount(), 1, Limits.MAX_SHARD_COUNT);
         reshard.getToList().stream().limit(Limits.MAX_SHARD_COUNT).forEach(shard -> checkShard("a shard in to", shard));
         checkRate(reshard.getBytesPerSecond());
+        checkLatencyBudget(reshard.getLatencyBudgetUs());
     }
 
     private void checkRate(long bytesPerSecond) {
         problems.checkRange("bytes_per_second", bytesPerSecond, 0, Long.MAX_VALUE);
     }
 
+    private void checkLatencyBudget(long budgetUs) {
+        if (budgetUs != 0) {
+            problems.checkRange(
+                    "latency_budget_us, unless it is 0 for no limit,",
+                    budgetUs,
+                    Limits.MIN_LATENCY_BUDGET_US,
+                    Limits.MAX_LATENCY_BUDGET_US);
+        }
+    }
+
     private void checkJobUpdate(UpdateJobCommand update) {
         checkName("job", update.getJob());
         problems.checkCondition(
-                update.hasPaused() || update.hasBytesPerSecond() || update.hasMaxConcurrentMoves(),
-                "one of paused, bytes_per_second and max_concurrent_moves is required");
+                update.hasPaused()
+                        || update.hasBytesPerSecond()
+                        || update.hasMaxConcurrentMoves()
+                        || update.hasLatencyBudgetUs(),
+                "one of paused, bytes_per_second, max_concurrent_moves and latency_budget_us is required");
         checkRate(update.getBytesPerSecond());
+        checkLatencyBudget(update.getLatencyBudgetUs());
         problems.checkRange("max_concurrent_moves", update.getMaxConcurrentMoves(), 0, Limits.MAX_CONCURRENT_MOVES);
     }
 
@@ -142,6 +158,7 @@ final class CommandValidator {
         }
         problems.checkRange("stop_grace_ms", settings.getStopGraceMs(), 0, MAX_STOP_GRACE_MS);
         problems.checkRange("server_bytes_per_second", settings.getServerBytesPerSecond(), 0, Long.MAX_VALUE);
+        checkLatencyBudget(settings.getLatencyBudgetUs());
         DailyWindows schedule = settings.getSchedule();
         problems.checkRange("the number of windows", schedule.getWindowsCount(), 0, MAX_WINDOW_COUNT);
         schedule.getWindowsList().stream()

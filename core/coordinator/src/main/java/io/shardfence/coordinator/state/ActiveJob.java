@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobRecord;
 import io.shardfence.protocol.wire.JobState;
+import java.util.OptionalLong;
 
 /** A job that has neither committed nor been aborted. */
 public final class ActiveJob {
@@ -29,6 +30,11 @@ public final class ActiveJob {
     /** Returns the logged description, whose progress counts only committed moves. */
     public Job getDescription() {
         return job;
+    }
+
+    /** Returns the latency budget that the job has in place of the cluster's. 0 means no limit. */
+    public OptionalLong findLatencyBudgetUs() {
+        return job.hasLatencyBudgetUs() ? OptionalLong.of(job.getLatencyBudgetUs()) : OptionalLong.empty();
     }
 
     public boolean isDrain() {

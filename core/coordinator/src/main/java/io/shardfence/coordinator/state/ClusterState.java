@@ -67,7 +67,11 @@ public final class ClusterState implements CoordinatorView {
         rolledBack = checkpoint.getRolledBack();
         scrubRequestCount = checkpoint.getScrubRequestCount();
         clusterId = checkpoint.getClusterId();
-        settings = checkpoint.getSettings();
+        // A checkpoint of data directory 2 or 3 has no latency budget.
+        settings = Settings.newBuilder()
+                .setLatencyBudgetUs(Defaults.LATENCY_BUDGET_US)
+                .mergeFrom(checkpoint.getSettings())
+                .build();
         copyRate = checkpoint.getCopyRate();
         membership = new Membership(checkpoint);
         map = new ChunkMap(context.store, checkpoint.getTopology(), checkpoint.getMapVersion());

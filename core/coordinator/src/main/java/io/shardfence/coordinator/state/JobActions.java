@@ -57,6 +57,7 @@ final class JobActions {
                 .setState(JobState.JOB_STATE_RUNNING)
                 .setBytesPerSecond(JobPlanner.getBytesPerSecond(command))
                 .setBeginTimeUs(context.timeUs);
+        JobPlanner.findLatencyBudgetUs(command).ifPresent(job::setLatencyBudgetUs);
         int abortedCount = command.hasDrain()
                 ? beginDrain(job, command.getDrain().getShard())
                 : beginReshard(job, command.getReshard(), plan);
@@ -131,6 +132,9 @@ final class JobActions {
         }
         if (update.hasMaxConcurrentMoves()) {
             job.setMaxConcurrentMoves(update.getMaxConcurrentMoves());
+        }
+        if (update.hasLatencyBudgetUs()) {
+            job.setLatencyBudgetUs(update.getLatencyBudgetUs());
         }
         active.job = job.build();
         return Outcomes.createOk()

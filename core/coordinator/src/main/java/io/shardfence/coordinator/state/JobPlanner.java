@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 
 /** Checks whether a job may begin, and divides a reshard into copies. It changes nothing, so dry runs use it too. */
@@ -32,6 +33,16 @@ public final class JobPlanner {
         return command.hasDrain()
                 ? command.getDrain().getBytesPerSecond()
                 : command.getReshard().getBytesPerSecond();
+    }
+
+    /** Returns the latency budget that the job {@code command} has in place of the cluster's. */
+    public static OptionalLong findLatencyBudgetUs(Command command) {
+        if (command.getDrain().hasLatencyBudgetUs()) {
+            return OptionalLong.of(command.getDrain().getLatencyBudgetUs());
+        }
+        return command.getReshard().hasLatencyBudgetUs()
+                ? OptionalLong.of(command.getReshard().getLatencyBudgetUs())
+                : OptionalLong.empty();
     }
 
     /** Plans a reshard or drain whose syntax is valid. */
