@@ -158,7 +158,7 @@ def fill_disk(injector: Injector, role: str, cleanup: ExitStack) -> None:
     def has_failed_write() -> bool:
         fill_file_system(filler)
         log = (injector.cluster.directory / f"{node.name}.log").read_text()
-        return "the log's disk is full" in log or "No space left on device" in log
+        return "the log is blocked" in log or "No space left on device" in log
 
     def is_unhealthy() -> bool:
         fill_file_system(filler)

@@ -149,8 +149,10 @@ final class BackgroundMonitor {
                 this::takeSample);
     }
 
+    /** RocksDB appends a fraction of zeros to the integer, after the decimal separator of the process's locale. */
     private static long getLevelBytes(Map<String, String> statistics, long level) {
-        return (long) Double.parseDouble(statistics.getOrDefault("compaction.L" + level + ".SizeBytes", "0"));
+        String text = statistics.getOrDefault("compaction.L" + level + ".SizeBytes", "0");
+        return Long.parseLong(text.replaceFirst("\\D.*", ""));
     }
 
     /** A larger multiplier makes the upper levels smaller, at the cost of more rewriting. */

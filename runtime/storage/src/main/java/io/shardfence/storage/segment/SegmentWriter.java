@@ -27,7 +27,7 @@ final class SegmentWriter implements AutoCloseable {
     private final Path directory;
     private final Deque<Path> freeFiles = new ArrayDeque<>();
     private final ByteBuffer zeros = ByteBuffer.allocateDirect(PREALLOCATION_BYTES);
-    private final FullDiskRetry retry = new FullDiskRetry(this::deleteFreeFiles);
+    private final WriteRetry retry = new WriteRetry(this::deleteFreeFiles);
     private ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private Segment segment;
     private FileChannel channel;

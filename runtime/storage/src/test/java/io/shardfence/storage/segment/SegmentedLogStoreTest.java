@@ -171,12 +171,12 @@ class SegmentedLogStoreTest {
     }
 
     @Test
-    void writeIsRepeatedWhileTheDiskIsFull() throws IOException {
+    void writeIsRepeatedWhileTheDiskIsFullInAnyLocale() throws IOException {
         boolean[] full = {true};
 
-        new FullDiskRetry(() -> full[0] = false).run(() -> {
+        new WriteRetry(() -> full[0] = false).run(() -> {
             if (full[0]) {
-                throw new IOException("No space left on device");
+                throw new IOException("Auf dem Gerät ist kein Speicherplatz mehr verfügbar");
             }
             Files.write(directory.resolve("file"), PAYLOAD.toByteArray());
         });

@@ -1,18 +1,20 @@
 package io.shardfence.storage.segment;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a file operation for as long as the disk is full. A failed sync must never be repeated. */
-final class FullDiskRetry {
-    private static final Logger LOG = LoggerFactory.getLogger(FullDiskRetry.class);
+/**
+ * Repeats a file operation while it fails for lack of space, quota or descriptors. The JDK distinguishes those errors
+ * from {@code EIO} only by localized text, so every error without its own exception class is retried. A failed sync
+ * must never be repeated.
+ */
+final class WriteRetry {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteRetry.class);
     private static final long INTERVAL_MS = 100;
-    /** The JDK reports ENOSPC and EDQUOT only by their texts. */
-    private static final Pattern MESSAGE = Pattern.compile("No space left on device|Disk quota exceeded");
 
     private final Operation onFull;
     private volatile boolean cancelled;
@@ -22,11 +24,11 @@ final class FullDiskRetry {
     }
 
     /** {@code onFull} runs after each failure, and may free space. */
-    FullDiskRetry(Operation onFull) {
+    WriteRetry(Operation onFull) {
         this.onFull = onFull;
     }
 
-    /** Makes the present and every later operation throw if the disk is full. Any thread may call it. */
+    /** Makes the present and every later operation throw if it fails. Any thread may call it. */
     void cancel() {
         cancelled = true;
     }
@@ -36,16 +38,15 @@ final class FullDiskRetry {
             try {
                 operation.run();
                 if (failureCount > 0) {
-                    LOG.info("the log's disk has space again");
+                    LOG.info("the log is writable again");
                 }
                 return;
             } catch (IOException e) {
-                if (cancelled
-                        || !MESSAGE.matcher(String.valueOf(e.getMessage())).find()) {
+                if (cancelled || (e.getClass() != IOException.class && e.getClass() != FileSystemException.class)) {
                     throw e;
                 }
                 if (failureCount == 0) {
-                    LOG.warn("the log's disk is full, so this node acknowledges nothing until it has space");
+                    LOG.warn("the log is blocked, so this node acknowledges nothing: {}", e.getMessage());
                 }
                 onFull.run();
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(INTERVAL_MS));
