@@ -1,6 +1,7 @@
 package io.shardfence.server.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.config.ClusterFile;
@@ -12,6 +13,7 @@ import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredSession;
 import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.storage.directory.DirectoryFormat;
 import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.IOException;
@@ -145,7 +147,7 @@ class MigrationTest {
             Files.move(log, log.resolveSibling("log-rocksdb"));
         }
         try (DataDirectory directory = DataDirectory.open(file, file.getNode("server-2"))) {
-            directory.beginMigration();
+            directory.setFormat(DirectoryFormat.MIGRATING_TO_3);
             if (step.equals("partly copied")) {
                 try (SegmentedLogStore store = directory.openLogStore(callbacks)) {
                     store.append(7, 1, 1, ByteString.copyFromUtf8("stale"));
@@ -157,6 +159,21 @@ class MigrationTest {
         migrateNode(referenceFile, "server-2");
         assertThat(readLog(file, "server-2")).hasSizeGreaterThan(100).isEqualTo(readLog(referenceFile, "server-2"));
         assertThat(log.getParent()).isDirectoryNotContaining("glob:**/log-*");
+    }
+
+    @Test
+    void aFailedTrialOfTheStoresLeavesTheFormatUnchanged() throws IOException {
+        Path directory = file.getDataDirectory(file.getNode("server-2"));
+        Path obstacle = Files.createFile(directory.resolve("migration-check"));
+
+        assertThatThrownBy(() -> migrateNode(file, "server-2")).hasMessageContaining("unchanged at format_version 2");
+        assertThat(directory.resolve("identity.properties")).content().contains("format_version=2\n");
+        assertThat(directory.resolve("log/CURRENT")).exists();
+
+        Files.delete(obstacle);
+        assertThat(migrateNode(file, "server-2")).isEqualTo(migrateNode(referenceFile, "server-2"));
+        assertThat(directory.resolve("identity.properties")).content().contains("format_version=4\n");
+        assertThat(obstacle).doesNotExist();
     }
 
     /** Kills each attempt before its second flush. Returns the number of kills. */

@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 
-/** Sends one snapshot's rows as LOAD operations. The rows of one that does not succeed go to {@code fallback}. */
+/** Sends one snapshot's rows as LOAD operations. The rows of one that the shard does not match go to {@code fallback}. */
 final class BatchLoader implements RowConsumer {
     static final int MAX_BATCH_BYTES = 256 << 10;
     /** Covers a row's encoding, and bounds the time for which a batch of tiny rows occupies a server. */
@@ -80,7 +80,7 @@ final class BatchLoader implements RowConsumer {
         while (pendingBatches.size() > remainingCount) {
             PendingBatch batch = pendingBatches.remove();
             DataResult result = Failures.awaitResult(batch.result(), "load rows");
-            if (result.status() == DataResult.Status.UNAVAILABLE) {
+            if (result.isFailure()) {
                 throw Failures.createRetryable(result.reason());
             } else if (result.status() != DataResult.Status.OK) {
                 for (Row row :

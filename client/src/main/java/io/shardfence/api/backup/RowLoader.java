@@ -7,9 +7,7 @@ import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a backup's rows to a cluster. It never overwrites a row: one that exists must equal the backup's. */
@@ -18,16 +16,13 @@ final class RowLoader {
     /** Charged for each row, which bounds the pending rows at 16,384 however small they are. */
     private static final int ROW_OVERHEAD_BYTES = 1 << 10;
 
-    private static final int MAX_ATTEMPT_COUNT = 10;
-    private static final long RETRY_DELAY_MS = 200;
-
-    private final ShardfenceClient client;
+    private final RetryingSender operations;
     private final OperationKind firstOperation;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
     private volatile @Nullable AdminException failure;
 
     private RowLoader(ShardfenceClient client, OperationKind firstOperation) {
-        this.client = client;
+        operations = new RetryingSender(client::execute, System::nanoTime);
         this.firstOperation = firstOperation;
     }
 
@@ -39,7 +34,7 @@ final class RowLoader {
         int maxBatchCount = MAX_PENDING_BYTES / BatchLoader.MAX_BATCH_BYTES / readerCount;
         loader.sendSnapshots(backup, path -> {
             BatchLoader batches = new BatchLoader(
-                    (key, rows) -> client.execute(OperationKind.OPERATION_KIND_LOAD, key, rows),
+                    (key, rows) -> loader.operations.sendOperation(OperationKind.OPERATION_KIND_LOAD, key, rows),
                     boundaries::getLastPositionOfRange,
                     maxBatchCount,
                     loader::sendRow);
@@ -85,7 +80,6 @@ final class RowLoader {
     private final class PendingRow {
         private final ByteString key;
         private final ByteString value;
-        private int failureCount;
 
         PendingRow(ByteString key, ByteString value) {
             this.key = key;
@@ -98,10 +92,11 @@ final class RowLoader {
 
         void sendOperation(OperationKind kind) {
             boolean isRead = kind == OperationKind.OPERATION_KIND_GET;
-            var unused = client.execute(kind, key, isRead ? ByteString.EMPTY : value)
+            var unused = operations
+                    .sendOperation(kind, key, isRead ? ByteString.EMPTY : value)
                     .thenAccept(result -> {
                         if (result.isFailure()) {
-                            retryOperation(kind, result);
+                            failRow(Failures.createRetryable(result.reason()));
                         } else if (isRead) {
                             compareValue(result);
                         } else if (result.status() == DataResult.Status.NO_MATCH) {
@@ -110,19 +105,6 @@ final class RowLoader {
                             finishRow();
                         }
                     });
-        }
-
-        /** Repeating a write is safe even after UNKNOWN, because it is conditional and its value is the same. */
-        private void retryOperation(OperationKind kind, DataResult result) {
-            failureCount++;
-            if (failure != null
-                    || failureCount == MAX_ATTEMPT_COUNT
-                    || result.status() == DataResult.Status.UNAVAILABLE) {
-                failRow(Failures.createRetryable(result.reason()));
-            } else {
-                CompletableFuture.delayedExecutor(RETRY_DELAY_MS * failureCount, TimeUnit.MILLISECONDS, Runnable::run)
-                        .execute(() -> sendOperation(kind));
-            }
         }
 
         private void compareValue(DataResult result) {

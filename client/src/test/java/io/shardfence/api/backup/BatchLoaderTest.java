@@ -22,17 +22,17 @@ class BatchLoaderTest {
         assertThat(loadRows(Status.OK)).isEmpty();
     }
 
+    @Test
+    void everyRowOfAnUnmatchedBatchGoesToTheFallback() throws InterruptedException {
+        assertThat(loadRows(Status.NO_MATCH)).isEqualTo(KEYS);
+    }
+
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"OK", "UNAVAILABLE"})
-    void everyRowOfAFailedBatchGoesToTheFallback(Status status) throws InterruptedException {
-        assertThat(loadRows(status)).isEqualTo(KEYS);
-    }
-
-    @Test
-    void unavailableShardFailsTheLoad() {
-        assertThatThrownBy(() -> loadRows(Status.UNAVAILABLE)).isInstanceOf(AdminException.class);
+            names = {"OK", "NO_MATCH"})
+    void failureAfterAllRetriesFailsTheLoad(Status status) {
+        assertThatThrownBy(() -> loadRows(status)).isInstanceOf(AdminException.class);
     }
 
     /** Sends one batch for each key, and returns the keys that reached the fallback. */

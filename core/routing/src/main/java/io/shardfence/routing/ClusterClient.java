@@ -29,6 +29,7 @@ public final class ClusterClient implements Endpoint {
     private final TopologyCache topology;
     private final DataOperations operations;
     private final ShardQueries queries;
+    private final SharedStatusReads statusReads;
 
     public ClusterClient(Environment env, Topology seed) {
         this(env, seed, 0);
@@ -39,6 +40,7 @@ public final class ClusterClient implements Endpoint {
         this.env = env;
         health = new PeerHealth(env.scheduler());
         admin = new AdminRequests(env, health);
+        statusReads = new SharedStatusReads(admin);
         topology = new TopologyCache(env, admin, seed);
         RouteTable routes = new RouteTable(env, topology, admin);
         LeaderCache leaders = new LeaderCache(topology, health);
@@ -114,7 +116,7 @@ public final class ClusterClient implements Endpoint {
 
     /** Streams a snapshot of {@code shard}, if an acknowledged stop is in effect. {@code timeoutMs} is per request. */
     public void streamSnapshot(int shard, long timeoutMs, SnapshotSink sink) {
-        new SnapshotStream(env, admin, queries, shard, timeoutMs, sink).start();
+        new SnapshotStream(env, statusReads, queries, shard, timeoutMs, sink).start();
     }
 
     @Override

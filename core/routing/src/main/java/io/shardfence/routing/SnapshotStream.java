@@ -3,7 +3,6 @@ package io.shardfence.routing;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
-import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CloseSnapshot;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.OpenSnapshot;
@@ -11,7 +10,6 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ReadSnapshot;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
-import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StatusReply;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotStream {
     private final Environment env;
-    private final AdminRequests admin;
+    private final SharedStatusReads statusReads;
     private final ShardQueries queries;
     private final int shard;
     private final long timeoutMs;
@@ -33,9 +31,14 @@ final class SnapshotStream {
     private boolean closed;
 
     SnapshotStream(
-            Environment env, AdminRequests admin, ShardQueries queries, int shard, long timeoutMs, SnapshotSink sink) {
+            Environment env,
+            SharedStatusReads statusReads,
+            ShardQueries queries,
+            int shard,
+            long timeoutMs,
+            SnapshotSink sink) {
         this.env = env;
-        this.admin = admin;
+        this.statusReads = statusReads;
         this.queries = queries;
         this.shard = shard;
         this.timeoutMs = timeoutMs;
@@ -103,10 +106,7 @@ final class SnapshotStream {
     }
 
     private void readStatus(Consumer<StatusReply> callback) {
-        AdminRequest request = AdminRequest.newBuilder()
-                .setStatus(StatusQuery.getDefaultInstance())
-                .build();
-        admin.sendRequest(request, timeoutMs, reply -> {
+        statusReads.readStatus(timeoutMs, reply -> {
             if (reply.hasStatus()) {
                 callback.accept(reply.getStatus());
             } else {

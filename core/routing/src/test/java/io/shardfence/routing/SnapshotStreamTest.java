@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.routing.ScriptedCluster.Sent;
+import io.shardfence.routing.SnapshotSink.Header;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -113,6 +114,19 @@ class SnapshotStreamTest {
         }
 
         assertThat(roundTripCount).isEqualTo(20);
+    }
+
+    @Test
+    void concurrentStreamsShareStatusReadsThatBeginAfterTheirCalls() {
+        for (int count = 1; count < 1_000; count++) {
+            startStream();
+        }
+
+        sendStatus();
+        assertThat(events).hasSize(1);
+        sendStatus();
+        assertThat(events).hasSize(1_000);
+        assertThat(cluster.adminRequests).isEmpty();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
@@ -282,7 +281,7 @@ final class OperationHandler {
         Result.Builder result =
                 createResult(value == null ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK);
         if (value != null && pending.operation().getKind() == OperationKind.OPERATION_KIND_GET) {
-            result.setValue(UnsafeByteOperations.unsafeWrap(value));
+            result.setValue(state.getRowFormat().decodeValue(value));
         }
         server.replies().sendResult(pending, result);
     }

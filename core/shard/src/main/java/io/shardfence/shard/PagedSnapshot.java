@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.shard.state.RowFormat;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
@@ -19,6 +20,7 @@ final class PagedSnapshot {
     private static final int MAX_SKIPPED_PAGE_COUNT = 16;
 
     private final RowSnapshot rows;
+    private final RowFormat format;
     private final int maxPageBytes;
     private final Long2ObjectLinkedOpenHashMap<RowCursor> cursorsByPage = new Long2ObjectLinkedOpenHashMap<>();
     /** The first is being read. {@link ReadScheduler} limits their number. */
@@ -30,6 +32,7 @@ final class PagedSnapshot {
 
     PagedSnapshot(ShardState state, int maxPageBytes) {
         this.rows = state.openSnapshot(state.getOccupiedExtents(0, Integer.MAX_VALUE));
+        this.format = state.getRowFormat();
         this.maxPageBytes = maxPageBytes;
         cursorsByPage.put(0, RowCursor.getDefaultInstance());
     }
@@ -58,7 +61,7 @@ final class PagedSnapshot {
                     pageIndex - knownIndex <= MAX_SKIPPED_PAGE_COUNT ? Math.min(pageIndex, knownIndex) : pageIndex;
             RowCursor from = cursorsByPage.get(readIndex);
             if (pageIndex <= lastPageIndex && from != null) {
-                rows.readPage(from, Integer.MAX_VALUE, maxPageBytes, page -> onPageRead(readIndex, page));
+                rows.readDecodedPage(from, maxPageBytes, format, page -> onPageRead(readIndex, page));
                 return;
             }
             requests.remove().onPage().accept(pageIndex > lastPageIndex ? new RowPage(List.of(), null) : null);

@@ -1,10 +1,13 @@
 package io.shardfence.coordinator.leader;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
@@ -124,6 +127,11 @@ final class CommandHandler {
                             capacity.findRefusal(action.getBeginJob()).orElse(""))
                     .build();
         }
+        if (command.hasRecordBackup()) {
+            byte[] marker = new byte[Limits.ROW_MARKER_BYTES];
+            context.env().random().nextBytes(marker);
+            return action.toBuilder().setRowMarker(ByteString.copyFrom(marker)).build();
+        }
         if (!command.hasAddShards()) {
             return action;
         }
@@ -169,6 +177,7 @@ final class CommandHandler {
         boolean waits = switch (command.getKindCase()) {
             case STOP -> command.getStop().getWaitCleanup() && reply.getSafeToSnapshot();
             case ABORT -> command.getAbort().getWaitCleanup();
+            case RECORD_BACKUP -> command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN;
             case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE -> true;
             default -> false;
         };

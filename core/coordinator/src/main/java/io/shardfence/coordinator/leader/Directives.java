@@ -26,6 +26,9 @@ final class Directives {
                 .setScrubRequestCount(context.state().getScrubRequestCount())
                 .setChunkCount(topology.getChunkCount())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());
+        if (context.state().backups.getRowVersioning().getVersion() > 0) {
+            directive.setRowVersioning(context.state().backups.getRowVersioning());
+        }
         copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));
         return directive.build();
     }

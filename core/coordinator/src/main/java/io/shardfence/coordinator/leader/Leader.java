@@ -34,6 +34,7 @@ public final class Leader implements StateListener {
     private final TopologyPublisher topologyPublisher;
     private final CommandHandler commands;
     private final StopGrace stopGrace;
+    private final HoldExpiry holdExpiry;
     private final HealthQueries health;
     private final QueryHandler queries;
     private final DeferredTask advanceTask;
@@ -62,6 +63,7 @@ public final class Leader implements StateListener {
         topologyDriver = new TopologyDriver(context, proposer, replicaRepair);
         topologyPublisher = new TopologyPublisher(context);
         commands = new CommandHandler(context, proposer, directives, moves, capacity);
+        holdExpiry = new HoldExpiry(context, proposer);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
         JobQueries jobQueries = new JobQueries(context, jobs, capacity);
         health = new HealthQueries(context, prober);
@@ -188,6 +190,7 @@ public final class Leader implements StateListener {
         rateRecorder.onTick(opener.getFreeSlotCount() < opener.getMaxSlotCount());
         keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
+        holdExpiry.onTick();
         directives.onTick();
         proposer.flushActions();
     }

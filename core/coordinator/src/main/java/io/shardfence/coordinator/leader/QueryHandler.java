@@ -35,7 +35,11 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
         ClusterState state = context.state();
         AdminReply.Builder reply = AdminReply.newBuilder();
         return switch (request.getKindCase()) {
-            case STATUS -> () -> reply.setStatus(status.describeStatus());
+            case STATUS ->
+                () -> reply.setStatus(
+                        request.getStatus().getBrief()
+                                ? status.describeBriefStatus().build()
+                                : status.describeStatus());
             case SHARDS -> () -> reply.setShards(status.describeShards());
             case MOVES -> status.listMoves(request.getMoves());
             case JOB -> () -> findJob(request.getJob().getJob());

@@ -41,6 +41,24 @@ record StatusQueries(
     private static final int MOVES_PER_STEP = 1_024;
     private static final long MIN_FOUNDER_SILENCE_MS = 5_000;
 
+    StatusReply.Builder describeBriefStatus() {
+        ClusterState state = context.state();
+        StatusReply.Builder status = StatusReply.newBuilder()
+                .setLeader(getNodeName(context.env().nodeId()))
+                .setTerm(context.term())
+                .setMapVersion(state.getMapVersion())
+                .addAllHolds(state.getHolds())
+                .setTimeUs(context.getNowUs())
+                .setChunkCount(state.getTopology().getChunkCount())
+                .setShardCount(state.getTopology().getShardsCount())
+                .setClusterId(state.getClusterId());
+        if (state.restores.getRecord().getVersion() > 0) {
+            status.setRestore(state.restores.getRecord());
+        }
+        state.backups.findLastBackup().ifPresent(status::setLastBackup);
+        return status;
+    }
+
     StatusReply describeStatus() {
         ClusterState state = context.state();
         Topology topology = state.getTopology();
@@ -54,39 +72,29 @@ record StatusQueries(
         List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
                 .filter(group -> !group.isAvailable() || group.hasUnusableMember())
                 .toList();
-        StatusReply.Builder status = StatusReply.newBuilder();
+        StatusReply.Builder status = describeBriefStatus();
         boolean hasPendingWork = balancerQueries.describeBalancer(status);
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
         boolean balanced = isSettled
                 && unavailableCount == 0
                 && state.jobs.getActive().isEmpty()
                 && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
-        status.setLeader(getNodeName(context.env().nodeId()))
-                .setTerm(context.term())
-                .setMapVersion(state.getMapVersion())
-                .addAllHolds(state.getHolds())
-                .setMovesCommitted(state.getMovesCommitted())
+        status.setMovesCommitted(state.getMovesCommitted())
                 .setBytesMoved(state.getBytesMoved())
-                .setTimeUs(context.getNowUs())
                 .setBalanced(balanced)
                 .addAllActiveJobs(
                         state.getActiveJobs().stream().map(jobs::describeJob).toList())
                 .addAllWaitingGroups(context.liveness().describeWaitingGroups(MAX_WAITING_GROUP_COUNT))
                 .setSettings(state.getSettings())
-                .setChunkCount(topology.getChunkCount())
-                .setShardCount(topology.getShardsCount())
                 .setServingShardCount(servingCount)
                 .setUnavailableShardCount(unavailableCount)
                 .addAllProblems(health.describeProblems(impaired))
                 .setProblemCount(impaired.size())
-                .setScrub(new ScrubQueries(context).describeScrub())
-                .setClusterId(state.getClusterId());
+                .setScrub(new ScrubQueries(context).describeScrub());
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isReachable(node.getId()))
                 .forEach(node -> status.addDownNodes(node.getName()));
-        if (state.restores.getRecord().getVersion() > 0) {
-            status.setRestore(state.restores.getRecord());
-        }
+
         if (state.isRolledBack()) {
             status.setIdleReason(ClusterState.ROLLBACK_REASON);
         } else if (state.restores.isUnfinished()) {

@@ -46,6 +46,9 @@ final class CommandValidator {
             case STOP -> {
                 checkOptionalName("hold", command.getStop().getHold());
                 checkText("reason", command.getStop().getReason());
+                if (command.getStop().hasReleaseAfterMs()) {
+                    problems.checkRange("release_after_ms", command.getStop().getReleaseAfterMs(), 1, Long.MAX_VALUE);
+                }
             }
             case START -> checkStart(command.getStart());
             case RESHARD -> checkReshard(command.getReshard());
@@ -67,6 +70,11 @@ final class CommandValidator {
             }
             case REMOVE_RULE -> checkName("rule", command.getRemoveRule().getRule());
             case CHANGE_NODE -> checkNodeChange(command.getChangeNode());
+            case RECORD_BACKUP -> {
+                checkName("backup", command.getRecordBackup().getBackup());
+                problems.checkCondition(command.getRecordBackup().getEventValue() > 0, "event is required");
+                problems.checkRange("time_us", command.getRecordBackup().getTimeUs(), 0, Long.MAX_VALUE);
+            }
             case START_SCRUB -> {}
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);

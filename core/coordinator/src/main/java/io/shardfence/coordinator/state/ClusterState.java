@@ -44,6 +44,7 @@ public final class ClusterState implements CoordinatorView {
     public final HoldActions holds;
     public final CommandActions commands;
     public final RestoreActions restores;
+    public final BackupActions backups;
     public final PlacementRules placementRules;
     public final OwnershipHistory history;
     public final Timeline timeline;
@@ -83,6 +84,7 @@ public final class ClusterState implements CoordinatorView {
         holds = new HoldActions(this, context, checkpoint);
         commands = new CommandActions(this, context, checkpoint);
         restores = new RestoreActions(this, context, checkpoint);
+        backups = new BackupActions(context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
     }
@@ -140,6 +142,7 @@ public final class ClusterState implements CoordinatorView {
         moves.saveCheckpoint(checkpoint);
         jobs.saveCheckpoint(checkpoint);
         holds.saveCheckpoint(checkpoint);
+        backups.saveCheckpoint(checkpoint);
         map.saveDirtyPages();
         context.store.put(StoreKeys.CHECKPOINT.createKey(), checkpoint.build().toByteArray());
     }

@@ -205,6 +205,7 @@ public final class CommandActions {
                 state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);
             case ABANDON_RESTORE ->
                 state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
+            case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());
             case START_SCRUB -> state.startScrub();
             case STEP_DOWN, TRUST_DISKS -> Outcomes.createOk().build();
             case KIND_NOT_SET ->

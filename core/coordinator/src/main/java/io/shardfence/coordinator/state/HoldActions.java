@@ -104,15 +104,16 @@ public final class HoldActions {
         if (holdsByStopId.size() >= MAX_HOLD_COUNT) {
             return Outcomes.createRejected("there are already " + MAX_HOLD_COUNT + " holds, which is the limit");
         }
-        holdsByStopId.put(
-                command.getId(),
-                Hold.newBuilder()
-                        .setName(command.getStop().getHold())
-                        .setStopId(command.getId())
-                        .setReason(command.getStop().getReason())
-                        .setSinceUs(context.timeUs)
-                        .setCaller(command.getCaller())
-                        .build());
+        Hold.Builder hold = Hold.newBuilder()
+                .setName(command.getStop().getHold())
+                .setStopId(command.getId())
+                .setReason(command.getStop().getReason())
+                .setSinceUs(context.timeUs)
+                .setCaller(command.getCaller());
+        if (command.getStop().hasReleaseAfterMs()) {
+            hold.setReleaseAfterMs(command.getStop().getReleaseAfterMs());
+        }
+        holdsByStopId.put(command.getId(), hold.build());
         int abortedCount = state.moves.abortMovesKeepingCopies(context::isCoveredByStop);
         Outcome outcome = beginDrain(
                 command.getId(), context::isCoveredByStop, Outcomes.createOk().setMovesAborted(abortedCount));

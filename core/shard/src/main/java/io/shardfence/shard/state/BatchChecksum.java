@@ -19,7 +19,10 @@ final class BatchChecksum {
         for (ByteString key : batch.getDeletedKeysList()) {
             checksum += hashBytes(key);
         }
-        return checksum;
+        for (ByteString record : batch.getDeleteRecordsList()) {
+            checksum += hashBytes(record);
+        }
+        return checksum + batch.getRowVersion();
     }
 
     private static long hashBytes(ByteString bytes) {

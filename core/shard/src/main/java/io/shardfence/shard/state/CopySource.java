@@ -48,7 +48,9 @@ public final class CopySource {
 
     /** Returns whether a recipient at {@code cursor} holds everything that this replica has applied. */
     public boolean isComplete(CopyCursor cursor) {
-        return cursor.getScanComplete() && cursor.getChangeCount() == copy.changeCount;
+        return cursor.getScanComplete()
+                && cursor.getDeleteCursor().isEmpty()
+                && cursor.getChangeCount() == copy.changeCount;
     }
 
     /** A replica that has applied fewer changes than the recipient holds is stale, and would send it older values. */
@@ -89,6 +91,9 @@ public final class CopySource {
 
     /** Estimates the bytes of the changes that follow {@code cursor}. */
     public long estimateChangeBytes(CopyCursor cursor) {
+        if (!cursor.getDeleteCursor().isEmpty()) {
+            return state.rules.getMaxPageBytes();
+        }
         RecentChanges recent = copy.recentChanges;
         if (recent != null && cursor.getChangeCount() >= recent.getFirstIndex()) {
             return recent.getByteCount();
@@ -114,6 +119,8 @@ public final class CopySource {
         RecentChanges recent = copy.recentChanges;
         if (!from.getScanComplete()) {
             scanRows(from, maxBytes, onBuilt);
+        } else if (!from.getDeleteCursor().isEmpty()) {
+            scanDeleteRecords(from, maxBytes, onBuilt);
         } else if (recent != null && !from.hasScanCursor() && from.getChangeCount() >= recent.getFirstIndex()) {
             readRecentChanges(from, recent, maxBytes, onBuilt);
         } else {
@@ -137,8 +144,10 @@ public final class CopySource {
     }
 
     public PrepareMove buildPrepare() {
-        PrepareMove.Builder prepare =
-                PrepareMove.newBuilder().setMoveId(copy.getMoveId()).setFreezePosition(copy.changeCount);
+        PrepareMove.Builder prepare = PrepareMove.newBuilder()
+                .setMoveId(copy.getMoveId())
+                .setFreezePosition(copy.changeCount)
+                .setMinDeleteVersion(state.deleteRecords.getMinVersion());
         state.writeRecords.exportRecords(chunk -> copy.equals(state.copies.findByChunk(chunk)), prepare);
         return prepare.build();
     }
@@ -155,12 +164,12 @@ public final class CopySource {
                 .setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount)
                 .setUsesTables(needsTable(from));
         if (extents.isEmpty() && !to.getUsesTables()) {
-            onBuilt.accept(CopyBatch.newBuilder().setTo(to.setScanComplete(true)));
+            onBuilt.accept(CopyBatch.newBuilder().setTo(completeScan(to)));
             return;
         }
         Function<@Nullable RowCursor, CopyBatch.Builder> createBatch = nextRow -> {
             RowCursor next = nextRow != null ? nextRow : afterExtents;
-            return CopyBatch.newBuilder().setTo(next == null ? to.setScanComplete(true) : to.setScanCursor(next));
+            return CopyBatch.newBuilder().setTo(next == null ? completeScan(to) : to.setScanCursor(next));
         };
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, Math.min(extents.size(), maxExtentCount)));
         buildCleanup = snapshot::close;
@@ -177,6 +186,29 @@ public final class CopySource {
                     maxBytes,
                     page -> onBuilt.accept(createBatch.apply(page.next()).addAllRows(page.rows())));
         }
+    }
+
+    private CopyCursor.Builder completeScan(CopyCursor.Builder cursor) {
+        return cursor.setScanComplete(true).setDeleteCursor(state.deleteRecords.getFirstCursor());
+    }
+
+    /** Sends the records of earlier deletes. One that follows the scan's first batch also travels as a change. */
+    private void scanDeleteRecords(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+        List<KeyRange> ranges = DeleteRecords.listRanges(
+                state.deleteRecords.listVersions(),
+                copy.ranges,
+                state.getSpace(),
+                from.getDeleteCursor().toByteArray());
+        StoreSnapshot snapshot = state.store.openSnapshot(DeleteRecords.getTableRange());
+        buildCleanup = snapshot::close;
+        snapshot.readPage(ranges, MAX_CHANGES_PER_BATCH, maxBytes, page -> {
+            byte[] nextKey = page.nextKey();
+            CopyBatch.Builder batch = CopyBatch.newBuilder()
+                    .setTo(from.toBuilder()
+                            .setDeleteCursor(nextKey == null ? ByteString.EMPTY : ByteString.copyFrom(nextKey)));
+            page.keys().forEach(key -> batch.addDeleteRecords(ByteString.copyFrom(key)));
+            onBuilt.accept(batch);
+        });
     }
 
     /** Returns the first occupied extents from {@code firstChunk}: all of them, or at least {@code minCount}. */
@@ -277,13 +309,15 @@ public final class CopySource {
             rows.add(RowAddress.locate(change.key(), state.getSpace()));
             byteCount += change.rowBytes();
         }
+        // A row that is written after the read must not have a lower version than the record of its absence.
+        int rowVersion = state.getRowFormat().getVersion();
         boolean[] cancelled = {false};
         buildCleanup = () -> cancelled[0] = true;
         state.readRows(rows, values -> {
             if (cancelled[0]) {
                 return;
             }
-            CopyBatch.Builder batch = CopyBatch.newBuilder();
+            CopyBatch.Builder batch = CopyBatch.newBuilder().setRowVersion(rowVersion);
             int count = 0;
             // A row may have grown since its size was recorded.
             for (long byteCount = 0; count < values.size() && byteCount < maxBytes; count++) {

@@ -80,6 +80,7 @@ public final class DirectiveActions {
         if (copy.prepare.getWriteRecordsCount() > 0) {
             state.env.tracer().hitProbe(ShardProbe.WRITE_RECORD_TRAVELLED);
         }
+        state.deleteRecords.dropVersionsBelow(copy.prepare.getMinDeleteVersion());
         state.writeRecords.importRecords(copy.prepare);
         state.writeRecords.enforceLimits();
         state.mapVersion = Math.max(state.mapVersion, listed.getMapVersion());

@@ -69,7 +69,9 @@ public final class RecipientActions {
         }
         for (ByteString key : batch.getDeletedKeysList()) {
             stageRow(copy, key, null);
+            state.deleteRecords.recordDelete(batch.getRowVersion(), RowAddress.locate(key, state.getSpace()));
         }
+        batch.getDeleteRecordsList().forEach(record -> state.deleteRecords.importRecord(record.toByteArray()));
         return true;
     }
 
@@ -81,6 +83,7 @@ public final class RecipientActions {
     private boolean applyPrepare(Copy copy, PrepareMove prepare) {
         if (copy.getMoveId() != prepare.getMoveId()
                 || !copy.cursor.getScanComplete()
+                || !copy.cursor.getDeleteCursor().isEmpty()
                 || copy.cursor.getChangeCount() != prepare.getFreezePosition()) {
             return false;
         }

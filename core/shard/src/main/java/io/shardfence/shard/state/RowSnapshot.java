@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -32,7 +33,20 @@ public final class RowSnapshot implements AutoCloseable {
 
     /** Reads from {@code from} until either limit is reached. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
-        snapshot.readPage(listRanges(from), maxRowCount, maxBytes, page -> onPage.accept(RowPage.decode(page)));
+        snapshot.readPage(
+                listRanges(from),
+                maxRowCount,
+                maxBytes,
+                page -> onPage.accept(RowPage.decode(page, UnsafeByteOperations::unsafeWrap)));
+    }
+
+    /** As {@link #readPage}, with the values as their users wrote them instead of as they are stored. */
+    public void readDecodedPage(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage) {
+        snapshot.readPage(
+                listRanges(from),
+                Integer.MAX_VALUE,
+                maxBytes,
+                page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
     }
 
     /** Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. */

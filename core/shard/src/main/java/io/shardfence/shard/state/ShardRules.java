@@ -82,4 +82,9 @@ public class ShardRules {
     public int getMaxPageBytes() {
         return 256 << 10;
     }
+
+    /** Returns the bytes of delete records that a shard of any size may keep. */
+    public long getMinDeleteRecordBudgetBytes() {
+        return 4 << 20;
+    }
 }

@@ -32,12 +32,14 @@ public final class ShardState {
     final RowStore rows;
     final Copies copies = new Copies();
     final ChangedKeys changedKeys;
+    final DeleteRecords deleteRecords;
     final WriteRecords writeRecords;
     private final SessionFloors sessionFloors;
     long mapVersion;
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
+    private RowFormat rowFormat;
     private ScrubProgress scrub;
     private boolean checkpointChanged;
     private long savedEvictionBound;
@@ -54,6 +56,7 @@ public final class ShardState {
         samples = new ChunkSamples(store);
         rows = new RowStore(store, samples, prefetched);
         changedKeys = new ChangedKeys(store);
+        deleteRecords = new DeleteRecords(this, checkpoint.getDeleteRecords());
         savedEvictionBound = checkpoint.getEvictionBound();
         sessionFloors = new SessionFloors(store, env.tracer(), rules.getMaxSessionFloorCount());
         writeRecords = new WriteRecords(store, sessionFloors, savedEvictionBound, rules.getMaxSessionCount());
@@ -62,6 +65,7 @@ public final class ShardState {
         }
         mapVersion = checkpoint.getMapVersion();
         fence = checkpoint.getFence();
+        rowFormat = new RowFormat(fence.getRowVersioning());
         scrub = checkpoint.getScrub();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getDroppedTableCopiesList().forEach(copies::recordDroppedTables);
@@ -82,6 +86,7 @@ public final class ShardState {
             savedEvictionBound = writeRecords.getEvictionBound();
             ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder()
                     .setFence(fence)
+                    .setDeleteRecords(deleteRecords.toStored())
                     .setScrub(scrub)
                     .setMapVersion(mapVersion)
                     .setEvictionBound(savedEvictionBound);
@@ -116,6 +121,11 @@ public final class ShardState {
 
     public ChunkSpace getSpace() {
         return space;
+    }
+
+    /** Returns the format of the values that {@link #readRows} and snapshots return. */
+    public RowFormat getRowFormat() {
+        return rowFormat;
     }
 
     public Ownership getOwnership() {
@@ -232,6 +242,10 @@ public final class ShardState {
         markCheckpointChanged();
         fence = directive.toBuilder().clearCopies().build();
         space = new ChunkSpace(directive.getChunkCount());
+        if (directive.getRowVersioning().getVersion() > rowFormat.getVersion()) {
+            rowFormat = new RowFormat(directive.getRowVersioning());
+            deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
+        }
     }
 
     private boolean isBlocking(Copy copy) {

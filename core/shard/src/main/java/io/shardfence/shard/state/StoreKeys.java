@@ -24,6 +24,8 @@ final class StoreKeys {
     static final byte ROW = 'r';
     /** Keyed as rows are, with a copy id in place of the storage id. */
     static final byte CHANGED_KEY = 'k';
+    /** Keyed as rows are, with a row version in place of the storage id. */
+    static final byte DELETE_RECORD = 'd';
 
     /** The table and the storage id or copy id. */
     static final int ID_PREFIX_BYTES = 1 + Long.BYTES;

@@ -57,7 +57,10 @@ public final class WriteActions {
         }
         byte[] value = write.getKind() == OperationKind.OPERATION_KIND_DELETE
                 ? null
-                : write.getValue().toByteArray();
+                : state.getRowFormat().encodeValue(write.getValue());
+        if (value == null) {
+            state.deleteRecords.recordDelete(state.getRowFormat().getVersion(), row);
+        }
         state.addByteCount(state.rows.writeRow(extent.storageId(), row, value));
         if (copy != null) {
             copy.lastChangeBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);

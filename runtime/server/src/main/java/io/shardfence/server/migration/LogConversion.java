@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -36,7 +35,7 @@ final class LogConversion {
             renameDirectory(log, source);
         }
         if (Files.exists(source)) {
-            deleteDirectory(log);
+            MigrationCheck.deleteDirectory(log);
             try (SegmentedLogStore target = directory.openLogStore(callbacks);
                     Options options = new Options().setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
                     RocksDB database = RocksDB.openReadOnly(options, source.toString());
@@ -47,7 +46,7 @@ final class LogConversion {
             }
             renameDirectory(source, obsolete);
         }
-        deleteDirectory(obsolete);
+        MigrationCheck.deleteDirectory(obsolete);
     }
 
     private static void copyEntries(RocksIterator iterator, LogStore target, CallbackQueue callbacks)
@@ -86,17 +85,5 @@ final class LogConversion {
     private static void renameDirectory(Path directory, Path newName) throws IOException {
         Files.move(directory, newName);
         DurableFiles.syncDirectory(newName.resolve(".."));
-    }
-
-    /** Neither kind of log has subdirectories. */
-    private static void deleteDirectory(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            try (Stream<Path> files = Files.list(directory)) {
-                for (Path file : files.toList()) {
-                    Files.delete(file);
-                }
-            }
-            Files.delete(directory);
-        }
     }
 }

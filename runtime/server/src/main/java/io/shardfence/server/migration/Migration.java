@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.storage.directory.DirectoryFormat;
 import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts a data directory of format 1 or 2 in place, before its node starts. Each step finds in the data itself what
+ * Converts a data directory of format 1, 2 or 3 in place, before its node starts. Each step finds in the data itself what
  * remains to be done, so a migration that was killed continues. See journal/migration.md.
  */
 public final class Migration {
@@ -32,9 +33,19 @@ public final class Migration {
         if (!directory.needsMigration()) {
             return;
         }
-        LOG.info("migrating the data directory to format 3; this reads every row, and continues after a restart");
         long startNs = System.nanoTime();
-        directory.beginMigration();
+        MigrationCheck.checkRequirements(directory);
+        if (directory.getFormat().isBefore(DirectoryFormat.VERSION_3)) {
+            migrateToFormat3(directory);
+        }
+        // Format 4 reads the rows, log entries and table files of format 3 as they are.
+        directory.setFormat(DirectoryFormat.VERSION_4);
+        LOG.info("migrated the data directory in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    }
+
+    private static void migrateToFormat3(DataDirectory directory) {
+        LOG.info("migrating the data directory to format 3; this reads every row, and continues after a restart");
+        directory.setFormat(DirectoryFormat.MIGRATING_TO_3);
         CallbackQueue callbacks = new CallbackQueue();
         // Opening the state store also loads RocksDB's native library, which the conversion of the log needs.
         try (RocksStateStore store = directory.openStateStore(callbacks)) {
@@ -46,8 +57,7 @@ public final class Migration {
         } catch (IOException e) {
             throw new StorageException("cannot convert " + directory.getLogDirectory(), e);
         }
-        directory.finishMigration();
-        LOG.info("migrated the data directory in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+        directory.setFormat(DirectoryFormat.VERSION_3);
     }
 
     /**

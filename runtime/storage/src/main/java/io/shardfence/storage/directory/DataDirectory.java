@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -27,12 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "identity.properties";
 
-    private static final String FORMAT_VERSION = "3";
-    /** Earlier releases refuse it, as they do {@link #FORMAT_VERSION}. */
-    private static final String MIGRATING_FORMAT_VERSION = "3-migrating";
-
-    private static final List<String> MIGRATABLE_FORMAT_VERSIONS = List.of("1", "2", MIGRATING_FORMAT_VERSION);
-
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOG_DIRECTORY = "log";
     private static final String STATE_DIRECTORY = "state";
@@ -41,7 +34,7 @@ public final class DataDirectory implements AutoCloseable {
     private final FileChannel lockChannel;
     private final ClusterFile file;
     private final NodeEntry node;
-    private boolean needsMigration;
+    private DirectoryFormat format = DirectoryFormat.CURRENT;
 
     private DataDirectory(Path path, FileChannel lockChannel, ClusterFile file, NodeEntry node) {
         this.path = path;
@@ -74,17 +67,21 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns whether the data has an older format, wholly or in part. No node may run on it until it is migrated. */
     public boolean needsMigration() {
-        return needsMigration;
+        return format.isBefore(DirectoryFormat.CURRENT);
     }
 
-    /** Makes earlier releases refuse the directory. */
-    public void beginMigration() {
-        writeIdentity(MIGRATING_FORMAT_VERSION);
+    public DirectoryFormat getFormat() {
+        return format;
     }
 
-    public void finishMigration() {
-        writeIdentity(FORMAT_VERSION);
-        needsMigration = false;
+    /** Records {@code newFormat} durably, after which releases that do not know it refuse the directory. */
+    public void setFormat(DirectoryFormat newFormat) {
+        writeIdentity(newFormat.getVersion());
+        format = newFormat;
+    }
+
+    public Path getPath() {
+        return path;
     }
 
     public Path getLogDirectory() {
@@ -99,7 +96,7 @@ public final class DataDirectory implements AutoCloseable {
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore openStateStore(Executor logicExecutor) {
         // Older formats have a table prefix for each extent and session, which would each get a file.
-        boolean partitionsTables = node.role() == NodeEntry.Role.SERVER && !needsMigration;
+        boolean partitionsTables = node.role() == NodeEntry.Role.SERVER && !format.isBefore(DirectoryFormat.VERSION_3);
         return new RocksStateStore(
                 path.resolve(STATE_DIRECTORY),
                 new StateStoreOptions((long) node.storageMemoryMib() << 20, partitionsTables),
@@ -132,10 +129,9 @@ public final class DataDirectory implements AutoCloseable {
         }
         Properties identity = new Properties();
         identity.load(new StringReader(Files.readString(identityPath)));
-        needsMigration = MIGRATABLE_FORMAT_VERSIONS.contains(identity.getProperty("format_version", ""));
-        if (!needsMigration) {
-            checkProperty(path, identity, "format_version", FORMAT_VERSION);
-        }
+        format = DirectoryFormat.findFormat(identity.getProperty("format_version", ""))
+                .orElse(DirectoryFormat.CURRENT);
+        checkProperty(path, identity, "format_version", format.getVersion());
         checkProperty(path, identity, "cluster_id", file.clusterId());
         checkProperty(path, identity, "node_name", node.name());
         checkProperty(path, identity, "node_id", Integer.toString(node.id()));
@@ -146,7 +142,7 @@ public final class DataDirectory implements AutoCloseable {
             throw StorageException.forCorruption(path + " holds data but no " + IDENTITY_FILE);
         }
         restrictToOwner(path);
-        writeIdentity(FORMAT_VERSION);
+        setFormat(DirectoryFormat.CURRENT);
     }
 
     private void writeIdentity(String formatVersion) {

@@ -59,23 +59,23 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=3", "format_version=4"));
-        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 4");
+        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=4", "format_version=5"));
+        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 5");
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void anOlderFormatNeedsMigrationUntilItIsFinished(int version) throws IOException {
         String identity = Files.readString(identityPath);
-        Files.writeString(identityPath, identity.replace("format_version=3", "format_version=" + version));
+        Files.writeString(identityPath, identity.replace("format_version=4", "format_version=" + version));
         try (DataDirectory data = DataDirectory.open(file, node)) {
             assertThat(data.needsMigration()).isTrue();
-            data.beginMigration();
+            data.setFormat(DirectoryFormat.MIGRATING_TO_3);
         }
         assertThat(Files.readString(identityPath)).contains("format_version=3-migrating\n");
         try (DataDirectory data = DataDirectory.open(file, node)) {
             assertThat(data.needsMigration()).isTrue();
-            data.finishMigration();
+            data.setFormat(DirectoryFormat.CURRENT);
             assertThat(data.needsMigration()).isFalse();
         }
         assertThat(Files.readString(identityPath)).isEqualTo(identity);
