@@ -1,0 +1,10 @@
+# The short form of `archive` that scripts/compare-builds runs. It has only settings that version 0.2.0 knows.
+extends: archive
+phases:
+  - {name: warm-up, write_rate: 20000, duration: 15s, stops: 10}
+  - {name: stopped, balancer: false, duration: 8s}
+  - {name: rebalance, duration: 12s, compare_to: stopped}
+  - {name: moves-only, write_rate: 0, duration: 6s}
+  - {name: none, duration: 10s, stops: 30}
+  - {name: peak, balancer: false, duration: 6s, peak_concurrency: 4096}
+  - {name: kill, fault: kill, duration: 15s, stops: 15}
