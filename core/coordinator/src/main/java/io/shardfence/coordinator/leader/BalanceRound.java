@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * the donor at least as heavy as the recipient, and no sequence of moves can oscillate.
  */
 final class BalanceRound {
+    /** Fewer bytes between two shards are no backlog, so small chunks keep moving in runs. */
+    private static final long BACKLOG_UNIT_BYTES = 4 << 20;
+
     private final LeaderContext context;
     private final ShardLoads loads;
     private final ChunkPicker picker;
@@ -22,7 +25,7 @@ final class BalanceRound {
     private final Tolerance tolerance;
     private final IntPredicate canDonate;
     private final IntPredicate canReceive;
-    /** Heaviest first. A load is refreshed when its entry reaches the front. */
+    /** Heaviest first. A load is refreshed when its entry is visited. */
     private @Nullable NavigableSet<Donor> donors;
 
     private final long ordinaryChunkBytes;
@@ -76,52 +79,74 @@ final class BalanceRound {
 
     /**
      * Returns a chunk for {@code recipient}, or -1. It prefers to extend the run that ends at {@code lastChunk}, and then the
-     * run of the most loaded donor, which ends at {@code getLastChunk} of that donor.
+     * run of the best donor, which ends at {@code getLastChunk} of that donor.
      */
     int findChunk(int recipient, int lastChunk, IntUnaryOperator getLastChunk) {
         if (loads.getMaxLoad(recipient) >= getMeanLoad() || !canReceive.test(recipient)) {
             return -1;
         }
         int adjacent = picker.findAdjacentChunk(lastChunk, recipient);
-        if (adjacent >= 0) {
-            int owner = context.state().map.getOwner(adjacent);
-            if (canDonate.test(owner)
-                    && context.reports().getSizeBound(owner, adjacent) <= getMaxByteCount(owner, recipient)) {
-                return adjacent;
-            }
+        if (adjacent >= 0 && canExtendRun(adjacent, recipient)) {
+            return adjacent;
         }
-        return findChunkOnMostLoadedDonor(recipient, getLastChunk);
-    }
-
-    private int findChunkOnMostLoadedDonor(int recipient, IntUnaryOperator getLastChunk) {
-        NavigableSet<Donor> queue = getDonors();
-        while (!queue.isEmpty()) {
-            int donor = queue.first().shard();
-            if (queue.first().load() != loads.getMinLoad(donor)) {
-                queue.pollFirst();
-                queue.add(new Donor(loads.getMinLoad(donor), donor));
-                continue;
+        for (Donor donor = findDonor(recipient); donor != null; donor = findDonor(recipient)) {
+            int chunk = findChunkOnDonor(donor.shard(), recipient, getLastChunk.applyAsInt(donor.shard()));
+            if (chunk >= 0) {
+                return chunk;
             }
-            long maxByteCount = getMaxByteCount(donor, recipient);
-            if (maxByteCount < 0) {
-                return -1;
-            }
-            if (canDonate.test(donor)) {
-                int adjacent = picker.findAdjacentChunk(getLastChunk.applyAsInt(donor), recipient);
-                boolean extendsRun = adjacent >= 0
-                        && context.state().map.getOwner(adjacent) == donor
-                        && context.reports().getSizeBound(donor, adjacent) <= maxByteCount;
-                int chunk = extendsRun ? adjacent : picker.pickRandomChunk(donor, maxByteCount);
-                if (chunk >= 0) {
-                    return chunk;
-                }
-                // Its load cannot move, so it must not keep the other shards below the mean.
-                totalLoad -= loads.getLoad(donor);
-                shardCount--;
-            }
-            queue.pollFirst();
+            // Its load cannot move, so it must not keep the other shards below the mean.
+            totalLoad -= loads.getLoad(donor.shard());
+            shardCount--;
+            getDonors().remove(donor);
         }
         return -1;
+    }
+
+    private boolean canExtendRun(int chunk, int recipient) {
+        int owner = context.state().map.getOwner(chunk);
+        return canDonate.test(owner)
+                && getBacklog(owner, recipient) == 0
+                && context.reports().getSizeBound(owner, chunk) <= getMaxByteCount(owner, recipient);
+    }
+
+    /**
+     * Returns the most loaded of the donors that have the least backlog for {@code recipient}. So a slow pair of shards
+     * collects no queue, and other pairs make the moves that it would have made.
+     */
+    private @Nullable Donor findDonor(int recipient) {
+        NavigableSet<Donor> queue = getDonors();
+        Donor best = null;
+        long minBacklog = Long.MAX_VALUE;
+        for (Donor donor = queue.isEmpty() ? null : queue.first();
+                donor != null && minBacklog > 0;
+                donor = queue.higher(donor)) {
+            int shard = donor.shard();
+            if (donor.load() != loads.getMinLoad(shard)) {
+                queue.remove(donor);
+                queue.add(new Donor(loads.getMinLoad(shard), shard));
+            } else if (getMaxByteCount(shard, recipient) < 0) {
+                break;
+            } else if (!canDonate.test(shard)) {
+                queue.remove(donor);
+            } else if (getBacklog(shard, recipient) < minBacklog) {
+                best = donor;
+                minBacklog = getBacklog(shard, recipient);
+            }
+        }
+        return best;
+    }
+
+    private int findChunkOnDonor(int donor, int recipient, int lastChunk) {
+        long maxByteCount = getMaxByteCount(donor, recipient);
+        int adjacent = picker.findAdjacentChunk(lastChunk, recipient);
+        boolean extendsRun = adjacent >= 0
+                && context.state().map.getOwner(adjacent) == donor
+                && context.reports().getSizeBound(donor, adjacent) <= maxByteCount;
+        return extendsRun ? adjacent : picker.pickRandomChunk(donor, maxByteCount);
+    }
+
+    private long getBacklog(int donor, int recipient) {
+        return loads.getSingleMoveBytes(donor, recipient) / BACKLOG_UNIT_BYTES;
     }
 
     /** Returns the size of the largest chunk that may move between the two shards. It is negative if none may. */

@@ -17,6 +17,7 @@ final class Balancer {
     private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;
 
     private static final int SERVER_QUEUE_GROWTH_FACTOR = 4;
+
     private static final int MAX_RUN_COUNT = 65_536;
     /** Small moves between one pair of shards share their directives, reports and log entries. */
     private static final int MAX_BURST_MOVE_COUNT = 16;
@@ -116,13 +117,13 @@ final class Balancer {
                     recipient,
                     lastChunkByRecipient.getOrDefault(
                             recipient, context.state().map.getLastReceivedChunk(recipient)),
-                    donor -> lastChunkByPair.get(getPairKey(donor, recipient)));
+                    donor -> lastChunkByPair.get(ShardLoads.getPairKey(donor, recipient)));
             if (chunk < 0) {
                 break;
             }
             int donor = context.state().map.getOwner(chunk);
             lastChunkByRecipient.put(recipient, chunk);
-            lastChunkByPair.putAndMoveToLast(getPairKey(donor, recipient), chunk);
+            lastChunkByPair.putAndMoveToLast(ShardLoads.getPairKey(donor, recipient), chunk);
             if (lastChunkByPair.size() > MAX_RUN_COUNT) {
                 lastChunkByPair.removeFirstInt();
             }
@@ -132,10 +133,6 @@ final class Balancer {
             moveCount++;
         }
         return moveCount;
-    }
-
-    private static long getPairKey(int donor, int recipient) {
-        return ((long) donor << Integer.SIZE) | recipient;
     }
 
     /** One round for the chunks that no rule governs, over all shards, and one for each rule, over its shards. */

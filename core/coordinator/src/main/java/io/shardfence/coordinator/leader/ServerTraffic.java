@@ -33,11 +33,11 @@ final class ServerTraffic {
         return sentByNode.get(getLeaderNode(donor));
     }
 
-    /** Returns what the least loaded replica of {@code recipient} receives. */
+    /** Returns what the most loaded replica of {@code recipient} receives. */
     long getReceivedLoad(int recipient) {
-        long load = Long.MAX_VALUE;
+        long load = 0;
         for (int node : context.state().getTopology().getShards(recipient).getReplicasList()) {
-            load = Math.min(load, receivedByNode.get(node));
+            load = Math.max(load, receivedByNode.get(node));
         }
         return load;
     }

@@ -4,6 +4,7 @@ import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class ShardLoads {
     private final LeaderContext context;
     private final List<Projection> projections = new ArrayList<>();
 
+    private final Long2LongLinkedOpenHashMap singleMoveBytesByPair = new Long2LongLinkedOpenHashMap();
     private final GrowthMonitor growth;
     private double[] weights = {};
     private long weightsVersion = -1;
@@ -113,6 +115,15 @@ final class ShardLoads {
         return getProjection(shard).singleIncomingLoad;
     }
 
+    /** Returns the bytes of those moves and copies that go from {@code donor} to {@code recipient}. */
+    long getSingleMoveBytes(int donor, int recipient) {
+        return singleMoveBytesByPair.get(getPairKey(donor, recipient));
+    }
+
+    static long getPairKey(int donor, int recipient) {
+        return ((long) donor << Integer.SIZE) | recipient;
+    }
+
     /** Adds a copy to the projection if {@code sign} is 1, and removes it if {@code sign} is -1. */
     void projectCopy(TrackedCopy tracked, int sign) {
         Copy copy = tracked.copy;
@@ -142,6 +153,9 @@ final class ShardLoads {
         if (moveCount != 0) {
             getProjection(donor).singleOutgoingLoad += load;
             getProjection(recipient).singleIncomingLoad += load;
+            long pairKey = getPairKey(donor, recipient);
+            singleMoveBytesByPair.addTo(pairKey, load - moveCount * CHUNK_COST_BYTES);
+            singleMoveBytesByPair.remove(pairKey, 0);
         }
     }
 

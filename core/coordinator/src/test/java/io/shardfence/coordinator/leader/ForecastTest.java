@@ -4,18 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.CopyModel;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CopyDirective;
-import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.PlanReply;
 import io.shardfence.protocol.wire.StatusReply;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,24 +21,15 @@ import org.junit.jupiter.api.Test;
 class ForecastTest {
     private static final long CHUNK_BYTES = 32 << 20;
     private static final long RATE = 8 << 20;
-    private static final long STEP_MS = 100;
 
     private final CoordinatorCluster cluster =
             new CoordinatorCluster(Specs.createSpec(3, 40, 0).setMaxConcurrentMoves(8));
-    private final Map<Long, Long> sentBytesByCopy = new TreeMap<>();
 
     ForecastTest() {
         IntStream.range(0, 40).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, CHUNK_BYTES));
-        cluster.shards.catchesUp = false;
-        cluster.shards.awaitsCredit = true;
-        cluster.shards.donorLineEditor = (copy, line) -> {
-            long sentBytes = Math.min(line.getByteCount(), sentBytesByCopy.getOrDefault(copy.getCopyId(), 0L));
-            line.setSentByteCount(sentBytes).setRemainingByteCount(line.getByteCount() - sentBytes);
-            if (line.getState() == CopyState.COPY_STATE_COPYING && sentBytes == line.getByteCount()) {
-                line.setState(CopyState.COPY_STATE_CAUGHT_UP);
-            }
-        };
-        cluster.scheduler.repeat(STEP_MS, () -> IntStream.range(0, 2).forEach(this::sendOldestCopy));
+        CopyModel model = new CopyModel(cluster);
+        model.copiesPerDonor = 1;
+        model.copyRates = (donor, recipient) -> RATE;
         cluster.scheduler.runFor(1_000);
     }
 
@@ -107,13 +96,5 @@ class ForecastTest {
 
     private PlanReply getPlan(Command command) {
         return cluster.runRequest(AdminRequest.newBuilder().setPlan(command)).getPlan();
-    }
-
-    private void sendOldestCopy(int donor) {
-        cluster.shards.getOutgoingCopies(donor).stream()
-                .filter(copy ->
-                        copy.getMoveId() != 0 && sentBytesByCopy.getOrDefault(copy.getCopyId(), 0L) < CHUNK_BYTES)
-                .findFirst()
-                .ifPresent(copy -> sentBytesByCopy.merge(copy.getCopyId(), RATE * STEP_MS / 1000 + 1, Long::sum));
     }
 }

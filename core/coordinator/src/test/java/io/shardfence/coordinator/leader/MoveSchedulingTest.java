@@ -3,6 +3,7 @@ package io.shardfence.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.CopyModel;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ClusterSpec;
@@ -33,6 +34,25 @@ class MoveSchedulingTest {
                         .map(copy -> List.of(copy.getDonor(), copy.getRecipient()))
                         .distinct()
                         .count());
+    }
+
+    @Test
+    void otherPairsMakeTheMovesOfASlowPair() {
+        CoordinatorCluster cluster = createStalledCluster(
+                Specs.createSpec(24, 60, 60, 60, 60, 0, 0, 0, 0).setMaxConcurrentMoves(12), 240);
+        cluster.releaseInitialHold();
+        cluster.waitUntil(() -> !cluster.getMoveIds().isEmpty());
+        CopyRecord first = cluster.getView().getCopies().get(0);
+        CopyModel model = new CopyModel(cluster);
+        model.serverRates = server -> 32 << 20;
+        model.copyRates =
+                (donor, recipient) -> donor == first.getDonor() && recipient == first.getRecipient() ? 1 : 16 << 20;
+
+        cluster.waitUntil(() -> cluster.getView().getMovesCommitted() >= 90);
+
+        assertThat(cluster.getView().getCopies())
+                .filteredOn(copy -> copy.getDonor() == first.getDonor() && copy.getRecipient() == first.getRecipient())
+                .hasSize(1);
     }
 
     @Test
