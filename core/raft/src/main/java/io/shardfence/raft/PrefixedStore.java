@@ -53,10 +53,10 @@ public final class PrefixedStore implements KeyValueStore {
     }
 
     @Override
-    public void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
+    public void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
         List<byte[]> prefixedKeys = new ArrayList<>(keys.size());
         keys.forEach(key -> prefixedKeys.add(addPrefix(key)));
-        store.read(prefixedKeys, values -> {
+        store.read(prefixedKeys, maxBytes, values -> {
             if (!closed) {
                 onValues.accept(values);
             }

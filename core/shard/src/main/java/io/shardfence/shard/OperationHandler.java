@@ -2,6 +2,7 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Operation;
@@ -238,6 +239,7 @@ final class OperationHandler {
         }
         state.readRows(
                 batch.stream().map(StoreRead::row).toList(),
+                ReadScheduler.MAX_STORE_READ_BYTES,
                 storeReads.trackRead(
                         values -> {
                             for (int index = 0; index < batch.size(); index++) {
@@ -268,14 +270,19 @@ final class OperationHandler {
 
     private void finishRead(StoreRead read, long term, byte @Nullable [] value) {
         PendingOperation pending = read.pending();
+        boolean lacksValue =
+                KeyValueStore.isOmitted(value) && pending.operation().getKind() == OperationKind.OPERATION_KIND_GET;
         int byteCount = READ_OVERHEAD_BYTES + (value == null ? 0 : value.length);
-        server.replies().getReadScheduler().endStoreRead(byteCount);
+        server.replies().getReadScheduler().endStoreRead(lacksValue ? Limits.MAX_VALUE_BYTES : byteCount);
         server.replies().getReadScheduler().recordReadBytes(byteCount);
         // The rows of a chunk that left during the read may have been deleted, even if it has come back since.
         if (!checkRead(pending, read.row(), term)) {
             return;
         } else if (state.getStorageId(read.row()) != read.storageId()) {
             dispatchOperation(pending);
+            return;
+        } else if (lacksValue) {
+            scheduleRead(pending);
             return;
         }
         Result.Builder result =

@@ -31,7 +31,7 @@ final class PagedSnapshot {
     private record Request(long pageIndex, Consumer<@Nullable RowPage> onPage) {}
 
     PagedSnapshot(ShardState state, int maxPageBytes) {
-        this.rows = state.openSnapshot(state.getOccupiedExtents(0, Integer.MAX_VALUE));
+        this.rows = state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE));
         this.format = state.getRowFormat();
         this.maxPageBytes = maxPageBytes;
         cursorsByPage.put(0, RowCursor.getDefaultInstance());

@@ -178,7 +178,7 @@ final class QueryHandler {
                         .setPosition(state.getSpace().getFirstPosition(end))
                         .build()
                 : null;
-        RowSnapshot snapshot = state.openSnapshot(state.getOccupiedExtents(start, end));
+        RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(start, end));
         server.replies().getReadScheduler().beginStoreRead();
         Consumer<ShardQueryReply.Builder> finish = reply -> {
             snapshot.close();

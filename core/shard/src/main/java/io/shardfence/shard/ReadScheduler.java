@@ -20,7 +20,7 @@ final class ReadScheduler {
     /** With the next limit, bounds the values that the store is reading, whose sizes are unknown until it has. */
     private static final int MAX_STORE_READ_COUNT = 128;
 
-    private static final int MAX_STORE_READ_BYTES = 16 << 20;
+    static final int MAX_STORE_READ_BYTES = 16 << 20;
     private static final int MAX_PEER_WAITING_COUNT = 4_096;
     private static final int MAX_WAITING_COUNT = 16_384;
 

@@ -136,7 +136,7 @@ final class RandomStoreRun {
                 new PendingRead(List.of(createKey(), createKey()), List.of(new ArrayList<>(), new ArrayList<>()));
         pendingReads.add(read);
         recordVersions();
-        store.read(read.keys(), values -> {
+        store.read(read.keys(), Long.MAX_VALUE, values -> {
             assertThat(pendingReads.remove(read)).as("the callback runs once").isTrue();
             for (int index = 0; index < read.keys().size(); index++) {
                 byte[] value = values.get(index);

@@ -3,6 +3,7 @@ package io.shardfence.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StateStoreContractTest {
     private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
+    private static final int VALUE_BYTES = 64 << 10;
     private static final int STEP_COUNT = 2_500;
 
     @TempDir
@@ -32,6 +34,38 @@ class StateStoreContractTest {
                 run.runStep();
             }
             run.restart();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "rocksdb"})
+    void readOmitsTheValuesBeyondItsLimit(String name) {
+        try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
+            StateStore store = binding.restart();
+            List<byte[]> keys = new ArrayList<>();
+            for (byte index = 0; index < 100; index++) {
+                keys.add(new byte[] {index});
+                store.put(keys.get(index), new byte[VALUE_BYTES]);
+            }
+            keys.add(new byte[] {100});
+
+            assertReadsAreBounded(binding, store, keys);
+            waitForResult(binding, onDurable -> store.flush(() -> onDurable.accept(true)));
+            assertReadsAreBounded(binding, binding.restart(), keys);
+        }
+    }
+
+    /** Only the last of {@code keys} is absent. */
+    private static void assertReadsAreBounded(StoreBinding<StateStore> binding, StateStore store, List<byte[]> keys) {
+        for (int valueCount : new int[] {0, 3}) {
+            List<byte[]> values =
+                    waitForResult(binding, onValues -> store.read(keys, (long) valueCount * VALUE_BYTES, onValues));
+            assertThat(values.indexOf(null)).isEqualTo(keys.size() - 1);
+            assertThat(KeyValueStore.isOmitted(values.get(0))).isEqualTo(valueCount == 0);
+            assertThat(values)
+                    .filteredOn(value -> value != null && !KeyValueStore.isOmitted(value))
+                    .hasSizeBetween(valueCount, valueCount + Integer.signum(valueCount))
+                    .allMatch(value -> value.length == VALUE_BYTES);
         }
     }
 

@@ -60,12 +60,17 @@ public final class FakeStateStore implements StateStore {
 
     /** A read that misses the cache sees each key as of the call or as of the callback. */
     @Override
-    public void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
+    public void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
         disk.checkReadable(process);
         StateImage imageAtCall = image;
         Runnable completion = () -> {
             List<byte @Nullable []> values = new ArrayList<>();
-            keys.forEach(key -> values.add((process.getRandom().nextBoolean() ? imageAtCall : image).get(key)));
+            long byteCount = 0;
+            for (byte[] key : keys) {
+                byte[] value = (process.getRandom().nextBoolean() ? imageAtCall : image).get(key);
+                values.add(value == null || byteCount < maxBytes ? value : OMITTED_VALUE);
+                byteCount += value == null ? 0 : value.length;
+            }
             onValues.accept(values);
         };
         if (disk.getCorruptRanges().isEmpty() && disk.drawCacheHit()) {

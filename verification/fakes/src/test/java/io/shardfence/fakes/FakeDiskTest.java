@@ -128,10 +128,10 @@ class FakeDiskTest {
         state.setCorruptionListener(events::add);
         disk.corruptRange(range);
 
-        state.read(List.of(KEY), values -> events.add("first read"));
+        state.read(List.of(KEY), Long.MAX_VALUE, values -> events.add("first read"));
         scheduler.runFor(100);
         state.deleteRange(range.start(), range.end());
-        state.read(List.of(KEY), values -> events.add("second read"));
+        state.read(List.of(KEY), Long.MAX_VALUE, values -> events.add("second read"));
         scheduler.runFor(100);
 
         assertThat(events).containsExactly(range, "second read");

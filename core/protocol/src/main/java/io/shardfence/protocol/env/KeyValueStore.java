@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
  * for the disk. Writes are visible at once. Callers never modify an array that they passed or got.
  */
 public interface KeyValueStore extends StoreReader {
+    /** Stands for a value that {@link #read} found and did not return. Test for it with {@link #isOmitted}. */
+    @SuppressWarnings("MutablePublicArray")
+    byte[] OMITTED_VALUE = new byte[0];
+
+    static boolean isOmitted(byte @Nullable [] value) {
+        return value == OMITTED_VALUE;
+    }
+
     void put(byte[] key, byte[] value);
 
     void delete(byte[] key);
@@ -18,9 +26,10 @@ public interface KeyValueStore extends StoreReader {
 
     /**
      * Reads each key as of some moment between the call and the callback, which may run within the call. An absent key
-     * has the value null.
+     * has the value null. Once the values read, in any order, have {@code maxBytes} or more, the others are {@link
+     * #OMITTED_VALUE}. That of the first key is omitted only if {@code maxBytes} is 0, which tests for existence.
      */
-    void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues);
+    void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues);
 
     /** Includes uncommitted writes. Until it is closed it keeps old versions on the disk, also outside {@code range}. */
     StoreSnapshot openSnapshot(KeyRange range);

@@ -56,8 +56,8 @@ public final class ChunkSamples {
         return total;
     }
 
-    /** Returns false only if no row was ever written to the chunks. That is exact, unlike their size. */
-    boolean mayHaveRows(int start, int end) {
+    /** Nothing verifies the samples against the rows, so this must not decide whether a row exists. */
+    boolean hasSamples(int start, int end) {
         return findOccupied(start) < end;
     }
 

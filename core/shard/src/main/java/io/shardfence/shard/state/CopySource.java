@@ -1,8 +1,10 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -163,10 +165,6 @@ public final class CopySource {
         CopyCursor.Builder to = CopyCursor.newBuilder()
                 .setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount)
                 .setUsesTables(needsTable(from));
-        if (extents.isEmpty() && !to.getUsesTables()) {
-            onBuilt.accept(CopyBatch.newBuilder().setTo(completeScan(to)));
-            return;
-        }
         Function<@Nullable RowCursor, CopyBatch.Builder> createBatch = nextRow -> {
             RowCursor next = nextRow != null ? nextRow : afterExtents;
             return CopyBatch.newBuilder().setTo(next == null ? completeScan(to) : to.setScanCursor(next));
@@ -211,12 +209,13 @@ public final class CopySource {
         });
     }
 
-    /** Returns the first occupied extents from {@code firstChunk}: all of them, or at least {@code minCount}. */
+    /** Returns the first owned extents from {@code firstChunk}: all of them, or at least {@code minCount}. */
     private List<Extent> listExtents(int firstChunk, int minCount) {
         List<Extent> extents = new ArrayList<>();
         for (ChunkRange range : copy.ranges) {
             if (range.getEnd() > firstChunk && extents.size() < minCount) {
-                extents.addAll(state.getOccupiedExtents(Math.max(firstChunk, range.getStart()), range.getEnd()));
+                extents.addAll(
+                        state.getOwnership().getOwnedExtents(Math.max(firstChunk, range.getStart()), range.getEnd()));
             }
         }
         return extents;
@@ -313,14 +312,16 @@ public final class CopySource {
         int rowVersion = state.getRowFormat().getVersion();
         boolean[] cancelled = {false};
         buildCleanup = () -> cancelled[0] = true;
-        state.readRows(rows, values -> {
+        state.readRows(rows, (long) maxBytes + Limits.MAX_VALUE_BYTES, values -> {
             if (cancelled[0]) {
                 return;
             }
             CopyBatch.Builder batch = CopyBatch.newBuilder().setRowVersion(rowVersion);
             int count = 0;
             // A row may have grown since its size was recorded.
-            for (long byteCount = 0; count < values.size() && byteCount < maxBytes; count++) {
+            for (long byteCount = 0;
+                    count < values.size() && byteCount < maxBytes && !KeyValueStore.isOmitted(values.get(count));
+                    count++) {
                 ByteString key = rows.get(count).key();
                 byte[] value = values.get(count);
                 if (value == null) {

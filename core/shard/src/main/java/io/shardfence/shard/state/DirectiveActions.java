@@ -165,11 +165,9 @@ public final class DirectiveActions {
     }
 
     private void discardRows(Extent extent) {
-        if (state.samples.mayHaveRows(extent.start(), extent.end())) {
-            KeyRange rows = StoreKeys.encodeRows(extent, state.getSpace());
-            state.store.deleteRange(rows.start(), rows.end());
-            state.samples.clear(extent.start(), extent.end());
-        }
+        KeyRange rows = StoreKeys.encodeRows(extent, state.getSpace());
+        state.store.deleteRange(rows.start(), rows.end());
+        state.samples.clear(extent.start(), extent.end());
     }
 
     private void discardStagedRows(Copy copy) {

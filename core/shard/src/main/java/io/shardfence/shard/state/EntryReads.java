@@ -7,7 +7,7 @@ import io.shardfence.protocol.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Fetches what an entry will read from the store. A plain SET needs nothing. */
+/** Finds out which of the rows that an entry tests exist. It keeps no stored value, and a plain SET needs nothing. */
 public final class EntryReads {
     private final ShardState state;
 
@@ -27,7 +27,7 @@ public final class EntryReads {
             return;
         }
         state.env.tracer().hitProbe(ShardProbe.ENTRY_READS_STORE);
-        state.store.read(keys, values -> {
+        state.store.read(keys, 0, values -> {
             state.prefetched.addAll(keys, values);
             onReady.run();
         });
@@ -45,7 +45,7 @@ public final class EntryReads {
         RowAddress row = RowAddress.locate(key, state.getSpace());
         Extent extent = state.ownership.findOwnedExtent(row.chunk());
         if (extent != null) {
-            state.rows.collectRead(extent.storageId(), row, keys);
+            keys.add(StoreKeys.encodeRow(extent.storageId(), row));
         }
     }
 }

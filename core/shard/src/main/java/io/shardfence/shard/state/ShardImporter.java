@@ -57,7 +57,7 @@ public final class ShardImporter {
         ChunkSamples samples = new ChunkSamples(store);
         for (Extent extent : listExtents()) {
             int start = extent.end();
-            while (start > extent.start() && !samples.mayHaveRows(start - 1, start)) {
+            while (start > extent.start() && !samples.hasSamples(start - 1, start)) {
                 start--;
             }
             while (start < extent.end()) {
@@ -109,7 +109,7 @@ public final class ShardImporter {
         KeyRange rows = StoreKeys.encodeRows(extent, space);
         store.scan(rows.start(), rows.end(), (key, value) -> {
             int chunk = space.getChunk(StoreKeys.decodeCursor(key).getPosition());
-            if (unsavedRowBytes >= pageBytes && !samples.mayHaveRows(chunk, chunk + 1)) {
+            if (unsavedRowBytes >= pageBytes && !samples.hasSamples(chunk, chunk + 1)) {
                 end[0] = chunk;
                 return false;
             }

@@ -28,7 +28,7 @@ public final class ShardState {
     final Environment env;
     final Ownership ownership;
     final ChunkSamples samples;
-    final PrefetchedValues prefetched = new PrefetchedValues();
+    final PrefetchedKeys prefetched = new PrefetchedKeys();
     final RowStore rows;
     final Copies copies = new Copies();
     final ChangedKeys changedKeys;
@@ -170,13 +170,14 @@ public final class ShardState {
 
     /**
      * Reads rows of owned chunks, each as of some moment until the callback, which may run within the call. Null means
-     * no row, provided that the chunk has not left in the meantime.
+     * no row, provided that the chunk has not left in the meantime. {@code maxBytes} is as in {@link KeyValueStore#read}.
      */
-    public void readRows(List<RowAddress> addresses, Consumer<List<byte @Nullable []>> onValues) {
+    public void readRows(List<RowAddress> addresses, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
         store.read(
                 addresses.stream()
                         .map(row -> StoreKeys.encodeRow(getStorageId(row), row))
                         .toList(),
+                maxBytes,
                 onValues);
     }
 
@@ -194,13 +195,6 @@ public final class ShardState {
                 return true;
             });
         }
-    }
-
-    /** Returns the owned extents between {@code start} and {@code end} that contain any row. */
-    public List<Extent> getOccupiedExtents(int start, int end) {
-        List<Extent> extents = ownership.getOwnedExtents(start, end);
-        extents.removeIf(extent -> !samples.mayHaveRows(extent.start(), extent.end()));
-        return extents;
     }
 
     public RowSnapshot openSnapshot(List<Extent> extents) {

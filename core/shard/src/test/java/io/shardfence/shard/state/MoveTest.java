@@ -19,9 +19,11 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.PrepareMove;
+import io.shardfence.protocol.wire.ResultCode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveTest {
@@ -75,6 +77,29 @@ class MoveTest {
         }
     }
 
+    @Test
+    void moveCopiesAndDeletesRowsWhoseSamplesAreLost() {
+        donor.state.samples.clear(0, ScriptedShard.CHUNK_COUNT);
+
+        donor.moveAllTo(recipient, 1);
+
+        assertThat(recipient.countStoredRows()).isEqualTo(10);
+        assertThat(donor.countStoredRows()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OPERATION_KIND_SET_IF_ABSENT,RESULT_CODE_NO_MATCH,old",
+        "OPERATION_KIND_SET_IF_PRESENT,RESULT_CODE_OK,new",
+        "OPERATION_KIND_DELETE,RESULT_CODE_OK,"
+    })
+    void conditionalWriteFindsARowWhoseSampleIsLost(OperationKind kind, ResultCode expectedCode, String expectedValue) {
+        donor.state.samples.clear(0, ScriptedShard.CHUNK_COUNT);
+
+        assertThat(donor.writeRow(createWrite(10, "key0", "new").setKind(kind))).isEqualTo(expectedCode);
+        assertThat(donor.readRow("key0")).isEqualTo(expectedValue);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sizesFollowAnOverwrite(boolean restart) {
@@ -90,8 +115,7 @@ class MoveTest {
 
         assertThat(recipient.state.getByteCount()).isEqualTo(byteCount + "longer".length() - "old".length());
         assertThat(donor.state.getByteCount()).isZero();
-        assertThat(donor.state.samples.mayHaveRows(0, ScriptedShard.CHUNK_COUNT))
-                .isFalse();
+        assertThat(donor.state.samples.hasSamples(0, ScriptedShard.CHUNK_COUNT)).isFalse();
     }
 
     @ParameterizedTest

@@ -106,7 +106,10 @@ public final class ScriptedShard {
 
     String readRow(String key) {
         List<byte[]> values = new ArrayList<>();
-        state.readRows(List.of(RowAddress.locate(ByteString.copyFromUtf8(key), state.getSpace())), values::addAll);
+        state.readRows(
+                List.of(RowAddress.locate(ByteString.copyFromUtf8(key), state.getSpace())),
+                Long.MAX_VALUE,
+                values::addAll);
         scheduler.waitUntil(() -> !values.isEmpty(), TIMEOUT_MS);
         return values.get(0) == null ? null : ByteString.copyFrom(values.get(0)).toStringUtf8();
     }

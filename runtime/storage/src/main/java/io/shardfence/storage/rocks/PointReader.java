@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.protocol.env.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,10 +8,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Holder;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** Point reads. One that the overlay, a memtable or the block cache answers stays on the logic thread. */
 final class PointReader {
+    /** After copying this many bytes of values, a call leaves its other keys to the reader threads. */
+    private static final int MAX_LOGIC_THREAD_BYTES = 4 << 20;
+
+    private static final byte[] EMPTY_BUFFER = new byte[0];
+
     private final StateDatabase database;
     private final StoreThreads threads;
     private final BackgroundErrors errors;
@@ -27,40 +34,79 @@ final class PointReader {
         return lookup.awaitIsInOverlay(threads) ? lookup.getOverlayValue() : database.rocks.get(lookup.key());
     }
 
-    void read(Overlay overlay, List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
-        List<byte @Nullable []> values = new ArrayList<>(Collections.nCopies(keys.size(), null));
+    void read(Overlay overlay, List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
+        Results results = new Results(keys.size(), maxBytes);
         // The call itself counts as one, so that no reader completes the list before all have been submitted.
         AtomicInteger pendingCount = new AtomicInteger(1);
         for (int index = 0; index < keys.size(); index++) {
             KeyLookup lookup = overlay.lookUp(keys.get(index));
-            if (!readFromMemory(lookup, values, index)) {
+            if (!readFromMemory(lookup, results, index)) {
                 pendingCount.incrementAndGet();
                 int valueIndex = index;
                 threads.readers.submit(() -> errors.runReportingCorruption(() -> {
-                    values.set(valueIndex, readBlocking(lookup));
+                    results.setValue(
+                            valueIndex, results.hasCapacity(valueIndex) ? readBlocking(lookup) : readExistence(lookup));
                     if (pendingCount.decrementAndGet() == 0) {
-                        threads.runOnLogicThread(() -> onValues.accept(values));
+                        threads.runOnLogicThread(() -> onValues.accept(results.values));
                     }
                 }));
             }
         }
         if (pendingCount.decrementAndGet() == 0) {
-            onValues.accept(values);
+            onValues.accept(results.values);
         }
     }
 
-    private boolean readFromMemory(KeyLookup lookup, List<byte @Nullable []> values, int index) {
+    /** Copies no value to the heap. */
+    private byte @Nullable [] readExistence(KeyLookup lookup) throws RocksDBException {
+        if (lookup.awaitIsInOverlay(threads)) {
+            return lookup.getOverlayValue();
+        }
+        return database.rocks.get(lookup.key(), EMPTY_BUFFER) == RocksDB.NOT_FOUND ? null : KeyValueStore.OMITTED_VALUE;
+    }
+
+    private boolean readFromMemory(KeyLookup lookup, Results results, int index) {
         if (lookup.mayBlock()) {
             return false;
         } else if (lookup.awaitIsInOverlay(threads)) {
-            values.set(index, lookup.getOverlayValue());
+            results.setValue(index, lookup.getOverlayValue());
             return true;
+        } else if (results.logicThreadByteCount >= MAX_LOGIC_THREAD_BYTES) {
+            return false;
         } else if (!database.rocks.keyMayExist(lookup.key(), cachedValue)) {
             return true;
         }
         // An incomplete lookup can also yield an empty value.
         byte[] value = cachedValue.getValue();
-        values.set(index, value);
-        return value != null && value.length > 0;
+        if (value == null || value.length == 0) {
+            return false;
+        }
+        results.logicThreadByteCount += value.length;
+        results.setValue(index, value);
+        return true;
+    }
+
+    /** The values of one call. Each index is set once, by any thread. */
+    private static final class Results {
+        private final List<byte @Nullable []> values;
+        private final long maxBytes;
+        private long byteCount;
+        private long logicThreadByteCount;
+
+        Results(int keyCount, long maxBytes) {
+            values = new ArrayList<>(Collections.nCopies(keyCount, null));
+            this.maxBytes = maxBytes;
+        }
+
+        synchronized boolean hasCapacity(int index) {
+            return (index == 0 ? 0 : byteCount) < maxBytes;
+        }
+
+        synchronized void setValue(int index, byte @Nullable [] value) {
+            if (value != null) {
+                values.set(index, hasCapacity(index) ? value : KeyValueStore.OMITTED_VALUE);
+                byteCount += value.length;
+            }
+        }
     }
 }

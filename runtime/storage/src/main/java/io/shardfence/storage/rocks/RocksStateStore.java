@@ -122,10 +122,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
-    public void read(List<byte[]> keys, Consumer<List<byte @Nullable []>> onValues) {
+    public void read(List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
         threads.checkRunning();
         keys.forEach(RocksStateStore::checkKey);
-        reader.read(overlay, keys, onValues);
+        reader.read(overlay, keys, maxBytes, onValues);
     }
 
     @Override

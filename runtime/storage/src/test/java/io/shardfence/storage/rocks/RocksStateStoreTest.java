@@ -111,7 +111,7 @@ class RocksStateStoreTest {
         try (StoreDriver driver = openStore()) {
             KeyRange reported = driver.waitForResult(listener -> {
                 driver.store.setCorruptionListener(listener);
-                driver.store.read(List.of(damagedRows.start()), values -> {
+                driver.store.read(List.of(damagedRows.start()), Long.MAX_VALUE, values -> {
                     throw new AssertionError("a damaged row was read");
                 });
             });

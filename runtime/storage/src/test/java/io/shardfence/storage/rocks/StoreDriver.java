@@ -98,7 +98,7 @@ final class StoreDriver implements AutoCloseable {
     }
 
     byte @Nullable [] readValue(byte[] key) {
-        List<byte[]> values = waitForResult(onValues -> store.read(List.of(key), onValues));
+        List<byte[]> values = waitForResult(onValues -> store.read(List.of(key), Long.MAX_VALUE, onValues));
         return values.get(0);
     }
 
