@@ -11,22 +11,26 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Serves the web page and the OpenAPI description. They hold no cluster data, so they need no token. */
 final class StaticHandlers {
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
+    private static final List<String> SCRIPT_NAMES =
+            List.of("page.js", "charts.js", "dom.js", "format.js", "problems.js", "tables.js", "verdicts.js");
 
     private StaticHandlers() {}
 
     static List<Route> createRoutes(QueryGate gate) {
-        return List.of(
+        Stream<Route> scripts = SCRIPT_NAMES.stream()
+                .map(name -> createRoute(new PathTemplate("/" + name), "text/javascript", () -> readResource(name), gate));
+        Stream<Route> documents = Stream.of(
                 createRoute(new PathTemplate("/"), "text/html", () -> readResource("index.html"), gate),
                 createRoute(new PathTemplate("/page.css"), "text/css", () -> readResource("page.css"), gate),
-                createRoute(new PathTemplate("/page.js"), "text/javascript", () -> readResource("page.js"), gate),
-                createRoute(new PathTemplate("/charts.js"), "text/javascript", () -> readResource("charts.js"), gate),
                 createRoute(
                         HttpApi.OPENAPI_PATH, "application/json", () -> Json.formatBytes(OpenApi.describeApi()), gate));
+        return Stream.concat(documents, scripts).toList();
     }
 
     private static Route createRoute(PathTemplate path, String contentType, Supplier<byte[]> content, QueryGate gate) {

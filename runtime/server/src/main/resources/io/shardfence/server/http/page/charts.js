@@ -1,22 +1,13 @@
 // Draws the timeline and the load chart. Cluster text is only ever assigned to textContent.
+import { formatBytes, formatTime } from './format.js';
+import { getShardCondition } from './problems.js';
 
 /** @typedef {{kind: string, time_us: number, end_time_us: number, count: number, detail: string}} TimelineEvent */
-/** @typedef {{shard: number, status: string, chunk_count: number, byte_count: number, spare_replica_count: number}} Shard */
+/** @typedef {import('./page.js').Reply} Shard */
 /** @typedef {{startUs: number, endUs: number}} Interval */
 
 const CHUNK_COST_BYTES = 64 * 1024;
 const MIN_DATE_LABEL_WIDTH = 480;
-
-/** @param {number} byteCount @returns {string} */
-export function formatBytes(byteCount) {
-  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
-  return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB'][exponent]}`;
-}
-
-/** @param {number} timeUs @returns {string} */
-function formatTime(timeUs) {
-  return `${new Date(timeUs / 1000).toISOString().slice(0, 23).replace('T', ' ')} UTC`;
-}
 
 /** @param {string} tag @param {Record<string, string | number>} attributes @param {string | Node} content @returns {SVGElement} */
 function createShape(tag, attributes, content) {
@@ -63,19 +54,19 @@ export function drawTimeline(chart, allEvents, statusTimeUs, windowUs) {
   const getWidth = (/** @type {number} */ startUs, /** @type {number} */ endUs) => Math.max(1, getX(endUs) - getX(startUs));
   const stops = findStopIntervals(allEvents, nowUs).filter((stop) => stop.endUs >= firstUs);
   const bars = stops.map(({ startUs, endUs }) =>
-    createBar('stop', [getX(startUs), 48, getWidth(startUs, endUs), 26], `stopped from ${formatTime(startUs)} to ${formatTime(endUs)}`));
+    createBar('stop', [getX(startUs), 48, getWidth(startUs, endUs), 26], `stopped from ${formatTime(startUs, true)} to ${formatTime(endUs, true)}`));
   let commitCount = 0;
   let lateCommitCount = 0;
   for (const { kind, time_us: timeUs, end_time_us: endUs, count, detail } of events) {
     if (kind === 'commits') {
       commitCount += count;
       lateCommitCount += stops.some((stop) => endUs > stop.startUs && timeUs < stop.endUs) ? count : 0;
-      bars.push(createBar(kind, [getX(timeUs), 20, getWidth(timeUs, endUs), 26], `${count} commits from ${formatTime(timeUs)}`));
+      bars.push(createBar(kind, [getX(timeUs), 20, getWidth(timeUs, endUs), 26], `${count} commits from ${formatTime(timeUs, true)}`));
     } else if (kind === 'leader' || kind === 'abort') {
-      bars.push(createBar(kind, [getX(timeUs), 0, 2, 18], `${kind} ${detail} at ${formatTime(timeUs)}`));
+      bars.push(createBar(kind, [getX(timeUs), 0, 2, 18], `${kind} ${detail} at ${formatTime(timeUs, true)}`));
     }
   }
-  const formatLabel = (/** @type {number} */ timeUs) => formatTime(timeUs).slice(width < MIN_DATE_LABEL_WIDTH ? 11 : 0);
+  const formatLabel = (/** @type {number} */ timeUs) => formatTime(timeUs, true).slice(width < MIN_DATE_LABEL_WIDTH ? 11 : 0);
   chart.replaceChildren(...bars, ...createAxisLabels(width, 92, formatLabel(firstUs), formatLabel(nowUs)));
   return `Commits shown: ${commitCount.toLocaleString('en')}. Stops shown: ${stops.length}. Commits during a stop: ${lateCommitCount}.`;
 }
@@ -89,14 +80,40 @@ export function drawLoad(chart, shards) {
   const bars = shards.flatMap((shard, index) => {
     const chunkHeight = (height * shard.chunk_count * CHUNK_COST_BYTES) / maxLoad;
     const byteHeight = (height * shard.byte_count) / maxLoad;
-    const tooltip = `shard ${shard.shard} (${shard.status}): ${shard.chunk_count} chunks, ${formatBytes(shard.byte_count)}`;
-    const className = shard.spare_replica_count < 1 ? 'abort' : 'chunks';
+    const { severity, label } = getShardCondition(shard);
+    const tooltip = `shard ${shard.shard} (${shard.status}): ${shard.chunk_count} chunks, ${formatBytes(shard.byte_count)}. ${label}${shard.problem ? `: ${shard.problem}` : ''}`;
+    const severityClass = severity === 'ok' ? '' : ` ${severity}`;
     return [
-      createBar(className, [index * step, top + height - chunkHeight, width, chunkHeight + 1], tooltip),
-      createBar('bytes', [index * step, top + height - chunkHeight - byteHeight, width, byteHeight], tooltip),
+      createBar(`chunks${severityClass}`, [index * step, top + height - chunkHeight, width, chunkHeight + 1], tooltip),
+      createBar(`bytes${severityClass}`, [index * step, top + height - chunkHeight - byteHeight, width, byteHeight], tooltip),
     ];
   });
   chart.replaceChildren(...bars, ...createAxisLabels(chart.clientWidth, 168, 'shard 0', `shard ${shards.length - 1}`));
   const fullest = shards.reduce((best, shard) => (shard.byte_count > best.byte_count ? shard : best));
   return `Fullest: shard ${fullest.shard}, with ${formatBytes(fullest.byte_count)} in ${fullest.chunk_count.toLocaleString('en')} chunks.`;
+}
+
+/**
+ * Shows in `output` the tooltip of the bar that a click, a tap or the arrow keys select.
+ * @param {HTMLElement} chart @param {HTMLElement} output
+ */
+export function enableBarSelection(chart, output) {
+  let selectedIndex = -1;
+  const listBars = () => [...chart.querySelectorAll('rect')].sort((left, right) => left.x.baseVal.value - right.x.baseVal.value);
+  const listTooltips = () => [...new Set(listBars().map((bar) => bar.textContent))];
+  const selectTooltip = (/** @type {number} */ index) => {
+    const tooltips = listTooltips();
+    selectedIndex = Math.max(0, Math.min(tooltips.length - 1, index));
+    output.textContent = tooltips[selectedIndex] ?? '';
+  };
+  chart.addEventListener('click', ({ clientX, clientY }) => {
+    // A bar can be narrower than a pixel, so the nearest one is selected.
+    const bars = listBars();
+    const distances = bars.map((bar) => bar.getBoundingClientRect()).map(({ left, right, top, bottom }) =>
+      Math.hypot(Math.max(0, left - clientX, clientX - right), Math.max(0, top - clientY, clientY - bottom)));
+    selectTooltip(listTooltips().indexOf(bars[distances.indexOf(Math.min(...distances))]?.textContent));
+  });
+  chart.addEventListener('keydown', ({ key }) => {
+    if (key === 'ArrowLeft' || key === 'ArrowRight') selectTooltip(selectedIndex + (key === 'ArrowLeft' ? -1 : 1));
+  });
 }

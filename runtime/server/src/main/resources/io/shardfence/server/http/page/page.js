@@ -1,113 +1,84 @@
 // Polls the read-only HTTP API and fills the page. The reply types are described at /v1/openapi.json.
-import { drawLoad, drawTimeline, formatBytes } from './charts.js';
+import { drawLoad, drawTimeline, enableBarSelection } from './charts.js';
+import { createElement, createLabel, getElement, setText, updateChildren } from './dom.js';
+import { formatBytes } from './format.js';
+import { findProblems } from './problems.js';
+import { showActiveWork, showEndedJobs, showHolds, showMoves, showNodes, showProblems, showShards } from './tables.js';
+import { assessAvailability, assessCompletion, assessProblems, assessSnapshots, describeState, UNKNOWN_VERDICT } from './verdicts.js';
 
 /** @typedef {Record<string, any>} Reply */
-/** @typedef {string | number | Node} Cell */
+/** @typedef {{status: Reply, shards: Reply[], nodes: Reply[], moves: Reply[], jobs: Reply[], events: import('./charts.js').TimelineEvent[]}} Cluster */
 
 const REFRESH_INTERVAL_MS = 1000;
+// Below FETCH_TIMEOUT_MS, so that a node without a coordinator leader replies before the browser aborts the request.
+const QUERY_TIMEOUT_MS = 2500;
 const FETCH_TIMEOUT_MS = 4000;
 // Counted from before the requests, so a delayed reply is already old when it arrives.
 const MAX_DATA_AGE_MS = 3000;
 const AGE_CHECK_INTERVAL_MS = 200;
-const SEVERITY_LABELS = /** @type {Record<string, string>} */ ({ unavailable: 'Unavailable', no_spare: 'No spare replica', degraded: 'Degraded' });
-const MAX_TABLE_ROWS = 25;
+// The highest limit that a node does not queue as a large query.
+const PAGE_LIMIT = '100';
 const TOKEN_KEY = 'shardfence-token';
 
 class LoginError extends Error {}
 
 /** The last complete set of replies. The wall clock also runs while the machine sleeps, and the monotonic one never steps. */
-/** @type {{status: Reply, wallMs: number, monotonicMs: number} | null} */
+/** @type {{status: Reply, problems: import('./problems.js').Problem[], wallMs: number, monotonicMs: number} | null} */
 let latest = null;
 /** @type {Error | null} */
 let lastFailure = null;
+/** The cursor of the penultimate page of jobs. */
+let jobsCursor = '';
 
-/** @param {string} id @returns {HTMLElement} */
-function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
+/** @param {Reply} reply an error reply @returns {string} */
+function describeErrorReply({ outcome, waiting_groups: waitingGroups }) {
+  if (outcome.status !== 'retryable') return outcome.reason;
+  const remedies = (waitingGroups ?? []).map((/** @type {Reply} */ waiting) => waiting.remedy);
+  return [`This node answers, but has no reply from a coordinator leader (${outcome.reason}).`,
+    'Check that a majority of the coordinators is running and reachable. Without that quorum no command succeeds, although shards keep serving.',
+    ...new Set(remedies)].join('\n');
 }
 
-/** @param {string} tag @param {...Cell} children text is appended as text, never parsed @returns {HTMLElement} */
-function createElement(tag, ...children) {
-  const element = document.createElement(tag);
-  element.append(...children.map((child) => (typeof child === 'number' ? child.toLocaleString('en') : child)));
-  return element;
-}
-
-/**
- * Replaces only the nodes that differ, so that a refresh keeps the selection.
- * @param {Node} parent @param {...Node} children
- */
-function updateChildren(parent, ...children) {
-  children.forEach((child, index) => {
-    const present = parent.childNodes[index];
-    if (!present) parent.appendChild(child);
-    else if (present.cloneNode().isEqualNode(child.cloneNode())) updateChildren(present, ...child.childNodes);
-    else present.replaceWith(child);
-  });
-  [...parent.childNodes].slice(children.length).forEach((surplus) => surplus.remove());
-}
-
-/** @param {string} id @param {string} text */
-function setText(id, text) {
-  updateChildren(getElement(id), document.createTextNode(text));
-}
-
-/** @param {string} id @param {string[]} headings @param {Cell[][]} rows @param {number} totalCount */
-function fillTable(id, headings, rows, totalCount = rows.length) {
-  const createRow = (/** @type {string} */ tag, /** @type {Cell[]} */ cells) => createElement('tr', ...cells.map((cell) => createElement(tag, cell)));
-  const omittedCount = totalCount - MAX_TABLE_ROWS;
-  updateChildren(
-    getElement(id),
-    createElement('caption', rows.length === 0 ? 'None' : omittedCount > 0 ? `and ${omittedCount} more` : ''),
-    ...(rows.length ? [createRow('th', headings)] : []),
-    ...rows.slice(0, MAX_TABLE_ROWS).map((cells) => createRow('td', cells)),
-  );
-}
-
-/** @param {number} durationMs @returns {string} */
-function formatDuration(durationMs) {
-  const seconds = Math.max(0, durationMs / 1000);
-  return seconds < 120 ? `${seconds.toFixed(1)} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
-}
-
-/** @param {Reply} progress @returns {HTMLElement} */
-function createProgress({ chunks_done: doneCount, chunks_total: totalCount, bytes_done: doneBytes, bytes_total: totalBytes }) {
-  const bar = Object.assign(document.createElement('progress'), { value: Math.max(doneCount / Math.max(1, totalCount), doneBytes / Math.max(1, totalBytes)) });
-  return createElement('span', bar, ' ', doneCount, ' of ', totalCount, ` chunks, ${formatBytes(doneBytes)} of ${formatBytes(totalBytes)}`);
-}
-
-/** @param {string} resource @returns {Promise<Reply>} */
-async function fetchReply(resource) {
+/** @param {string} resource @param {Record<string, string>} parameters @returns {Promise<Reply>} */
+async function fetchReply(resource, parameters = {}) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   // fetch() throws on a header outside Latin-1, such as a token pasted with typographic quotes.
   if (token && /[^ -~]/.test(token)) throw new LoginError('That is not a token of this cluster.');
-  const response = await fetch(`v1/${resource}`, {
+  const response = await fetch(`v1/${resource}?${new URLSearchParams({ ...parameters, timeout_ms: String(QUERY_TIMEOUT_MS) })}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
-  });
+  }).catch(() => Promise.reject(new Error('This node does not answer. Open the page of another coordinator.')));
   if (response.status === 401) throw new LoginError(token ? 'That is not a token of this cluster.' : 'Enter the content of credentials/read-only.token.');
   const reply = await response.json();
-  if (!response.ok) throw new Error(reply.outcome.reason);
+  if (!response.ok) throw new Error(describeErrorReply(reply));
   return reply;
 }
 
-/** @param {string} stopId @returns {HTMLElement} */
-function createReleaseCommand(stopId) {
-  const argument = /^[\w.:@%+,/-]+$/.test(stopId) ? stopId : `'${stopId.replaceAll("'", "'\\''")}'`;
-  return createElement('code', `shardfence start --stop-id${stopId.startsWith('-') ? '=' : ' '}${argument}`);
+/** @returns {Promise<Reply[]>} the last two pages of the list of jobs, which is oldest first */
+async function fetchRecentJobs() {
+  /** @type {{cursor: string, jobs: Reply[]}[]} */
+  let pages = [];
+  let cursor = jobsCursor;
+  do {
+    const { jobs, next } = await fetchReply('jobs', { limit: PAGE_LIMIT, ...(cursor && { cursor }) });
+    pages = [...pages.slice(-1), { cursor, jobs }];
+    jobsCursor = pages[0].cursor;
+    cursor = next;
+  } while (cursor);
+  return pages.flatMap((page) => page.jobs);
 }
 
-/** @param {Reply} status @returns {string} */
-function describeState(status) {
-  if (status.restore?.state === 'unfinished') return `Unavailable: ${status.idle_reason}`;
-  if (status.unavailable_shard_count > 0) return `Unavailable: ${status.unavailable_shard_count} of ${status.shard_count} shards cannot acknowledge a write`;
-  return status.idle_reason ? `Nothing is moving: ${status.idle_reason}` : 'Moving chunks';
+/** @returns {Promise<Cluster>} */
+async function fetchCluster() {
+  const [status, { shards, nodes }, { moves }, { events }, jobs] = await Promise.all([
+    fetchReply('status'), fetchReply('shards'), fetchReply('moves', { limit: PAGE_LIMIT }), fetchReply('timeline'), fetchRecentJobs()]);
+  return { status, shards, nodes, moves, events, jobs };
 }
 
-/** @param {Reply} hold @param {Reply} status @returns {string} */
-function describeSnapshots(hold, status) {
-  if (!hold.acknowledged) return 'not yet safe: draining';
-  return status.serving_shard_count === status.shard_count ? 'safe' : 'not every shard serves';
+/** @param {string} id @param {import('./verdicts.js').Verdict} verdict */
+function showVerdict(id, { severity, label, detail }) {
+  getElement(id).className = severity;
+  updateChildren(getElement(id), createLabel(severity, label), createElement('p', {}, detail));
 }
 
 /** Shows everything that an operator may act on, and withdraws it as soon as the data is old. */
@@ -118,22 +89,27 @@ function showVerdicts() {
   getElement('data').hidden = !latest;
   getElement('data').classList.toggle('stale', !isCurrent);
   getElement('error').hidden = isCurrent || (!latest && !lastFailure);
-  const cause = !lastFailure || lastFailure.name === 'TimeoutError' ? 'this node does not answer' : lastFailure.message;
-  setText('error', latest ? `This page is out of date by ${Math.round(ageMs / 1000)} s: ${cause}` : cause);
-  getElement('state').classList.toggle('alarm', latest ? !isCurrent || latest.status.unavailable_shard_count > 0 : false);
+  const cause = lastFailure?.message ?? 'A reply is pending.';
+  setText('error', latest ? `This page is out of date by ${Math.round(ageMs / 1000)} s. ${cause}` : cause);
+  getElement('state').className = !latest ? 'neutral' : isCurrent ? assessAvailability(latest.status).severity : 'critical';
   if (!latest) {
     setText('state', lastFailure ? 'State unknown' : 'Loading');
     return;
   }
-  const { status } = latest;
+  const { status, problems } = latest;
   setText('state', isCurrent ? describeState(status) : 'State unknown');
-  fillTable('holds', ['Name', 'Snapshots', 'Reason', 'Caller', 'Age', 'Release'], status.holds.map((/** @type {Reply} */ hold) => [
-    hold.name, isCurrent ? describeSnapshots(hold, status) : 'unknown', hold.reason, hold.caller,
-    formatDuration((status.time_us - hold.since_us) / 1000), createReleaseCommand(hold.stop_id)]));
+  const verdicts = {
+    availability: assessAvailability(status),
+    snapshots: assessSnapshots(status, status.holds),
+    completion: assessCompletion(status),
+    attention: assessProblems(problems),
+  };
+  Object.entries(verdicts).forEach(([id, verdict]) => showVerdict(id, isCurrent ? verdict : UNKNOWN_VERDICT));
+  showHolds(status, isCurrent);
 }
 
 /** @param {Reply} status */
-function showStatus(status) {
+function showSummary(status) {
   const figures = {
     Leader: status.leader,
     Term: status.term,
@@ -145,43 +121,32 @@ function showStatus(status) {
     Moved: formatBytes(status.bytes_moved),
   };
   updateChildren(getElement('summary'),
-    ...Object.entries(figures).map(([name, value]) => createElement('div', createElement('dt', name), createElement('dd', value))));
-  fillTable('jobs', ['Job', 'Kind', 'State', 'Progress'], status.active_jobs.map((/** @type {Reply} */ job) =>
-    [job.id, job.kind, job.waiting_for ? `${job.state}, waiting for ${job.waiting_for}` : job.state, createProgress(job.progress)]));
+    ...Object.entries(figures).map(([name, value]) => createElement('div', {}, createElement('dt', {}, name), createElement('dd', {}, value))));
 }
 
-/** @param {Reply} status */
-function showProblems(status) {
-  const describeProblem = (/** @type {Reply} */ problem) => [SEVERITY_LABELS[problem.severity], problem.group, problem.reason];
-  const isUnavailable = (/** @type {Reply} */ problem) => problem.severity === 'unavailable';
-  const rows = [
-    ...status.problems.filter(isUnavailable).map(describeProblem),
-    ...status.waiting_groups.map((/** @type {Reply} */ waiting) => ['Waits for recovery', `${waiting.group} on ${waiting.node}`, waiting.remedy]),
-    ...status.down_nodes.map((/** @type {string} */ name) => ['Down', name, 'the coordinator leader does not hear from it']),
-    ...status.problems.filter((/** @type {Reply} */ problem) => !isUnavailable(problem)).map(describeProblem),
-  ];
-  fillTable('problems', ['Problem', 'Where', 'Detail'], rows, rows.length + status.problem_count - status.problems.length);
-}
-
-/** @param {Reply[]} moves @param {number} totalCount */
-function showMoves(moves, totalCount) {
-  fillTable('moves', ['Move', 'First position', 'From', 'To', 'Phase', 'Copied', 'Job'], moves.map((move) =>
-    [String(move.id), move.start, move.from, move.to, move.phase, `${formatBytes(move.bytes_done)} of ${formatBytes(move.bytes_total)}`, move.job ?? '']), totalCount);
+/** @param {Cluster} cluster */
+function showDetails({ status, shards, nodes, moves, events, jobs }) {
+  showSummary(status);
+  showActiveWork(status);
+  showEndedJobs(jobs);
+  showNodes(nodes, shards);
+  showShards(shards);
+  showMoves(moves);
+  setText('moves-heading', moves.length < Number(PAGE_LIMIT) ? 'Moves in flight' : `The first ${PAGE_LIMIT} moves in flight`);
+  const windowUs = Number(/** @type {HTMLSelectElement} */ (getElement('window')).value) * 1e6;
+  setText('load-verdict', drawLoad(getElement('load'), shards));
+  setText('timeline-verdict', drawTimeline(getElement('timeline'), events, status.time_us, windowUs));
 }
 
 async function refreshPage() {
   const [wallMs, monotonicMs] = [Date.now(), performance.now()];
   try {
-    const [status, shards, moves, timeline] = await Promise.all(['status', 'shards', `moves?limit=${MAX_TABLE_ROWS}`, 'timeline'].map(fetchReply));
-    latest = { status, wallMs, monotonicMs };
+    const cluster = await fetchCluster();
+    latest = { status: cluster.status, problems: findProblems(cluster), wallMs, monotonicMs };
     lastFailure = null;
     showVerdicts();
-    showStatus(status);
-    showProblems(status);
-    showMoves(moves.moves, status.moves_in_flight);
-    const windowUs = Number(/** @type {HTMLSelectElement} */ (getElement('window')).value) * 1e6;
-    setText('load-verdict', drawLoad(getElement('load'), shards.shards));
-    setText('timeline-verdict', drawTimeline(getElement('timeline'), timeline.events, status.time_us, windowUs));
+    showProblems(latest.problems);
+    showDetails(cluster);
   } catch (failure) {
     lastFailure = /** @type {Error} */ (failure);
     latest = failure instanceof LoginError ? null : latest;
@@ -194,6 +159,7 @@ getElement('login').addEventListener('submit', (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, /** @type {HTMLInputElement} */ (getElement('token')).value.trim());
 });
+['timeline', 'load'].forEach((id) => enableBarSelection(getElement(id), getElement(`${id}-detail`)));
 // A hidden tab neither refreshes nor runs its timers on time.
 document.addEventListener('visibilitychange', showVerdicts);
 setInterval(showVerdicts, AGE_CHECK_INTERVAL_MS);

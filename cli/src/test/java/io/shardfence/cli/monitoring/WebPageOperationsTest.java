@@ -1,0 +1,87 @@
+package io.shardfence.cli.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.cli.fixture.Browser;
+import io.shardfence.cli.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jsoup.nodes.Document;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The page of a replicated cluster, during jobs, holds and failures. */
+class WebPageOperationsTest {
+    private static final int PHONE_WIDTH = 360;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(layout -> layout.setShardCount(3).setChunkCount(48));
+
+    @AutoClose
+    private final Browser browser;
+
+    WebPageOperationsTest(@TempDir Path profileDirectory) throws IOException {
+        browser = new Browser(profileDirectory);
+    }
+
+    @Test
+    void listsTheLatestOfSeveralPagesOfEndedJobsWithTheirResults() throws Exception {
+        cluster.getAdmin().stop("hold");
+        for (int index = 0; index < 210; index++) {
+            cluster.getAdmin().reshard("attempt-" + index, "0%..25%", List.of(2));
+            cluster.getAdmin().abort("abort-" + index, "attempt-" + index);
+        }
+        openPage();
+        browser.waitForElement("#ended-jobs td:matchesOwn(^attempt-209$)");
+        cluster.getAdmin().releaseStop("release", "hold");
+        cluster.getAdmin().drain("retire", 1);
+
+        Document page = browser.waitForElement("#ended-jobs td:matchesOwn(^retire$)");
+
+        List<String> rows = page.select("#ended-jobs tbody tr").eachText();
+        assertThat(rows.get(0)).startsWith("retire drain shard 1 committed");
+        assertThat(rows.get(1)).startsWith("attempt-209 reshard 0%..25% to shard 2 aborted");
+    }
+
+    @Test
+    void showsADeadServerAndThenALostCoordinatorQuorum() throws Exception {
+        openPage();
+        Document healthy = browser.waitForElement("#state.ok:contains(balanced)");
+        assertThat(healthy.select("#snapshots strong").text()).isEqualTo("Not safe");
+
+        cluster.killNode("server-3");
+        Document degraded = browser.waitForElement("body:has(#state.warning):has(#attention p:matchesOwn(^Down. No spare replica.$))");
+        assertThat(degraded.select("#state").text()).startsWith("Available, degraded").doesNotContain("balanced");
+        assertThat(degraded.select("#nodes td").eachText()).startsWith("server-3", "Down");
+
+        cluster.killNode("coordinator-2");
+        cluster.killNode("coordinator-3");
+        Document noQuorum = browser.waitForElement("#error:not([hidden]):contains(majority of the coordinators)");
+        assertThat(noQuorum.select("#error").text()).contains("This node answers");
+
+        cluster.killNode("coordinator-1");
+        browser.waitForElement("#error:not([hidden]):contains(This node does not answer)");
+    }
+
+    @Test
+    void fitsAPhoneAndCopiesTheReleaseCommandExactly() throws Exception {
+        cluster.runCli("stop", "--id", "two  spaces", "--reason", "x".repeat(200)).expectExitCode(0);
+        openPage();
+        browser.setViewportWidth(PHONE_WIDTH);
+        browser.waitForElement("#holds code");
+
+        String maxRightEdge = browser.evaluateScript(
+                "Math.max(...[...document.querySelectorAll('td, dd, code')].map(element => element.getBoundingClientRect().right))");
+        browser.clickElement("#holds code");
+
+        assertThat(Double.parseDouble(maxRightEdge)).isBetween(1.0, (double) PHONE_WIDTH);
+        assertThat(browser.evaluateScript("getSelection().toString()")).isEqualTo("shardfence start --stop-id 'two  spaces'");
+    }
+
+    private void openPage() throws Exception {
+        browser.openPage("http://" + cluster.getLocalCluster().getNode("coordinator-1").getHttpAddress() + "/");
+    }
+}
