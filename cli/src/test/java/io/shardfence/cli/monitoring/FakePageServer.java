@@ -11,14 +11,16 @@ import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.TimelineReply;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 
 /** Serves the real page with fixed replies, for states that a local cluster cannot reach or hold. */
 final class FakePageServer implements AutoCloseable {
-    private static final Map<String, String> CONTENT_TYPES = Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
+    private static final Map<String, String> CONTENT_TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
 
-    private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
     FakePageServer() throws IOException {
         server.createContext("/", FakePageServer::sendResource);
@@ -27,9 +29,19 @@ final class FakePageServer implements AutoCloseable {
 
     /** Returns the URL of the page. */
     String serveReplies(StatusReply status, ShardsReply shards) {
-        Map<String, Message> replies = Map.of("status", status, "shards", shards, "jobs", JobsReply.getDefaultInstance(),
-                "moves", MovesReply.getDefaultInstance(), "timeline", TimelineReply.getDefaultInstance());
-        replies.forEach((resource, reply) -> server.createContext("/v1/" + resource, exchange -> sendBody(exchange, "application/json", Json.formatBytes(reply))));
+        Map<String, Message> replies = Map.of(
+                "status",
+                status,
+                "shards",
+                shards,
+                "jobs",
+                JobsReply.getDefaultInstance(),
+                "moves",
+                MovesReply.getDefaultInstance(),
+                "timeline",
+                TimelineReply.getDefaultInstance());
+        replies.forEach((resource, reply) -> server.createContext(
+                "/v1/" + resource, exchange -> sendBody(exchange, "application/json", Json.formatBytes(reply))));
         return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
     }
 
@@ -40,7 +52,9 @@ final class FakePageServer implements AutoCloseable {
 
     private static void sendResource(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath().replaceFirst("/$", "/index.html");
-        try (exchange; InputStream input = FakePageServer.class.getResourceAsStream("/io/shardfence/server/http/page" + path)) {
+        try (exchange;
+                InputStream input =
+                        FakePageServer.class.getResourceAsStream("/io/shardfence/server/http/page" + path)) {
             if (input == null) {
                 exchange.sendResponseHeaders(404, -1);
             } else {

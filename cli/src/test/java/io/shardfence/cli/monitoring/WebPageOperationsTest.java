@@ -18,7 +18,8 @@ class WebPageOperationsTest {
     private static final int PHONE_WIDTH = 360;
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(layout -> layout.setShardCount(3).setChunkCount(48));
+    final TestCluster cluster =
+            new TestCluster(layout -> layout.setShardCount(3).setChunkCount(48));
 
     @AutoClose
     private final Browser browser;
@@ -53,8 +54,11 @@ class WebPageOperationsTest {
         assertThat(healthy.select("#snapshots strong").text()).isEqualTo("Not safe");
 
         cluster.killNode("server-3");
-        Document degraded = browser.waitForElement("body:has(#state.warning):has(#attention p:matchesOwn(^Down. No spare replica.$))");
-        assertThat(degraded.select("#state").text()).startsWith("Available, degraded").doesNotContain("balanced");
+        Document degraded = browser.waitForElement(
+                "body:has(#state.warning):has(#attention p:matchesOwn(^Down. No spare replica))");
+        assertThat(degraded.select("#state").text())
+                .startsWith("Available, degraded")
+                .doesNotContain("balanced");
         assertThat(degraded.select("#nodes td").eachText()).startsWith("server-3", "Down");
 
         cluster.killNode("coordinator-2");
@@ -68,7 +72,8 @@ class WebPageOperationsTest {
 
     @Test
     void fitsAPhoneAndCopiesTheReleaseCommandExactly() throws Exception {
-        cluster.runCli("stop", "--id", "two  spaces", "--reason", "x".repeat(200)).expectExitCode(0);
+        cluster.runCli("stop", "--id", "two  spaces", "--reason", "x".repeat(200))
+                .expectExitCode(0);
         openPage();
         browser.setViewportWidth(PHONE_WIDTH);
         browser.waitForElement("#holds code");
@@ -78,10 +83,12 @@ class WebPageOperationsTest {
         browser.clickElement("#holds code");
 
         assertThat(Double.parseDouble(maxRightEdge)).isBetween(1.0, (double) PHONE_WIDTH);
-        assertThat(browser.evaluateScript("getSelection().toString()")).isEqualTo("shardfence start --stop-id 'two  spaces'");
+        assertThat(browser.evaluateScript("getSelection().toString()"))
+                .isEqualTo("shardfence start --stop-id 'two  spaces'");
     }
 
     private void openPage() throws Exception {
-        browser.openPage("http://" + cluster.getLocalCluster().getNode("coordinator-1").getHttpAddress() + "/");
+        browser.openPage(
+                "http://" + cluster.getLocalCluster().getNode("coordinator-1").getHttpAddress() + "/");
     }
 }

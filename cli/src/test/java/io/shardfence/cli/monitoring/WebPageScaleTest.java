@@ -24,8 +24,11 @@ class WebPageScaleTest {
     private static final long NOW_US = TimeUnit.DAYS.toMicros(1);
 
     private final ShardsReply.Builder shards = ShardsReply.newBuilder();
-    private final StatusReply.Builder status = StatusReply.newBuilder().setTimeUs(NOW_US).setShardCount(SERVER_COUNT)
-            .setServingShardCount(SERVER_COUNT).setScrub(ScrubStatus.getDefaultInstance());
+    private final StatusReply.Builder status = StatusReply.newBuilder()
+            .setTimeUs(NOW_US)
+            .setShardCount(SERVER_COUNT)
+            .setServingShardCount(SERVER_COUNT)
+            .setScrub(ScrubStatus.getDefaultInstance());
 
     @AutoClose
     private final FakePageServer server = new FakePageServer();
@@ -36,10 +39,21 @@ class WebPageScaleTest {
     WebPageScaleTest(@TempDir Path profileDirectory) throws IOException {
         browser = new Browser(profileDirectory);
         for (int index = 0; index < SERVER_COUNT; index++) {
-            shards.addNodesBuilder().setName("server-" + index).setRole(NodeRole.NODE_ROLE_SERVER).setAlive(true).setReplicaCount(3)
-                    .setDiskCapacityBytes(1L << 40).setDiskFreeBytes(300L << 30).setDiskUsedPercent(70);
-            shards.addShardsBuilder().setShard(index).setStatus(ShardStatus.SHARD_STATUS_ACTIVE).setChunkCount(4_500)
-                    .setByteCount(280L << 30).setAvailable(true).setSpareReplicaCount(1);
+            shards.addNodesBuilder()
+                    .setName("server-" + index)
+                    .setRole(NodeRole.NODE_ROLE_SERVER)
+                    .setAlive(true)
+                    .setReplicaCount(3)
+                    .setDiskCapacityBytes(1L << 40)
+                    .setDiskFreeBytes(300L << 30)
+                    .setDiskUsedPercent(70);
+            shards.addShardsBuilder()
+                    .setShard(index)
+                    .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
+                    .setChunkCount(4_500)
+                    .setByteCount(280L << 30)
+                    .setAvailable(true)
+                    .setSpareReplicaCount(1);
         }
     }
 
@@ -47,8 +61,13 @@ class WebPageScaleTest {
     void keepsCausesAndRemediesVisibleAndListsEveryShardAndServerOnRequest() throws Exception {
         for (int index = 200; index < SERVER_COUNT; index++) {
             shards.getNodesBuilder(index / 3).setAlive(false);
-            shards.getShardsBuilder(index).setSpareReplicaCount(0).setProblem("server-" + index / 3 + " is unreachable");
-            status.addWaitingGroupsBuilder().setGroup("shard " + index).setNode("server-0").setRemedy("start the missing nodes");
+            shards.getShardsBuilder(index)
+                    .setSpareReplicaCount(0)
+                    .setProblem("server-" + index / 3 + " is unreachable");
+            status.addWaitingGroupsBuilder()
+                    .setGroup("shard " + index)
+                    .setNode("server-0")
+                    .setRemedy("start the missing nodes");
         }
         shards.getNodesBuilder(398).setDiskUsedPercent(93);
         shards.getNodesBuilder(399).setDiskUsedPercent(100);
@@ -58,10 +77,24 @@ class WebPageScaleTest {
         Document page = openPage();
 
         assertThat(page.select("#problems strong").eachText())
-                .containsExactly("Down", "Disk full", "Disk filling", "No spare replica", "Waits for recovery", "Scrub finding", "Old hold");
+                .containsExactly(
+                        "Down",
+                        "Disk full",
+                        "Disk filling",
+                        "No spare replica",
+                        "Waits for recovery",
+                        "Scrub finding",
+                        "Old hold");
         assertThat(page.select("#problems").text())
-                .contains("Down server-66,", "and 58 more", "Disk full server-399", "200 shards", "start the missing nodes", "shard 5 is damaged");
-        assertThat(page.select("#verdicts strong").eachText()).containsExactly("Available, degraded", "Not yet safe", "No work in progress", "7 problems");
+                .contains(
+                        "Down server-66,",
+                        "and 58 more",
+                        "Disk full server-399",
+                        "200 shards",
+                        "start the missing nodes",
+                        "shard 5 is damaged");
+        assertThat(page.select("#verdicts strong").eachText())
+                .containsExactly("Available, degraded", "Not yet safe", "No work in progress", "7 problems");
 
         browser.clickElement("#shards button");
         browser.clickElement("#nodes button");
@@ -72,16 +105,25 @@ class WebPageScaleTest {
 
     @Test
     void showsEachForecastAndSummarizesTheLastToFinish() throws Exception {
-        status.setMovesInFlight(250).setBalancerForecast(createForecast(3_600L << 30, 60)).setBalancerWaitingFor("the link of server-7");
-        status.addActiveJobsBuilder().setId("split").setKind("future_kind").setState(JobState.JOB_STATE_RUNNING)
-                .setForecast(createForecast(600L << 30, 10)).setWaitingFor("a future reason");
+        status.setMovesInFlight(250)
+                .setBalancerForecast(createForecast(3_600L << 30, 60))
+                .setBalancerWaitingFor("the link of server-7");
+        status.addActiveJobsBuilder()
+                .setId("split")
+                .setKind("future_kind")
+                .setState(JobState.JOB_STATE_RUNNING)
+                .setForecast(createForecast(600L << 30, 10))
+                .setWaitingFor("a future reason");
 
         Document page = openPage();
 
-        assertThat(page.select("#completion").text()).isEqualTo("In about 60 min Rebalance: 3.5 TiB left at 1.0 GiB/s, waiting for the link of server-7. 1 other item below.");
-        assertThat(page.select("#jobs tbody tr").eachText()).containsExactly(
-                "split future kind running 600.0 GiB left at 1.0 GiB/s in 10 min 1970-01-02 00:10:00 UTC a future reason",
-                "rebalance running 3.5 TiB left at 1.0 GiB/s in 60 min 1970-01-02 01:00:00 UTC the link of server-7");
+        assertThat(page.select("#completion").text())
+                .isEqualTo(
+                        "In about 60 min Rebalance: 3.5 TiB left at 1.0 GiB/s, waiting for the link of server-7. 1 other item below.");
+        assertThat(page.select("#jobs tbody tr").eachText())
+                .containsExactly(
+                        "split future kind running 600.0 GiB left at 1.0 GiB/s in 10 min 1970-01-02 00:10:00 UTC a future reason",
+                        "rebalance running 3.5 TiB left at 1.0 GiB/s in 60 min 1970-01-02 01:00:00 UTC the link of server-7");
     }
 
     @Test
@@ -91,7 +133,8 @@ class WebPageScaleTest {
         Document page = openPage();
 
         assertThat(page.select("#state").text()).isEqualTo("Available. Replica moves are pending.");
-        assertThat(page.select("#completion").text()).isEqualTo("No estimate 3 shards are moving a replica or a leader");
+        assertThat(page.select("#completion").text())
+                .isEqualTo("No estimate 3 shards are moving a replica or a leader");
     }
 
     @Test
@@ -112,8 +155,11 @@ class WebPageScaleTest {
     }
 
     private static Forecast createForecast(long remainingByteCount, int remainingMinutes) {
-        return Forecast.newBuilder().setBytesRemaining(remainingByteCount).setBytesPerSecond(1 << 30)
-                .setFinishTimeUs(NOW_US + TimeUnit.MINUTES.toMicros(remainingMinutes)).build();
+        return Forecast.newBuilder()
+                .setBytesRemaining(remainingByteCount)
+                .setBytesPerSecond(1 << 30)
+                .setFinishTimeUs(NOW_US + TimeUnit.MINUTES.toMicros(remainingMinutes))
+                .build();
     }
 
     private Document openPage() throws Exception {

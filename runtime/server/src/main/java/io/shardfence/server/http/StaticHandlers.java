@@ -24,7 +24,8 @@ final class StaticHandlers {
 
     static List<Route> createRoutes(QueryGate gate) {
         Stream<Route> scripts = SCRIPT_NAMES.stream()
-                .map(name -> createRoute(new PathTemplate("/" + name), "text/javascript", () -> readResource(name), gate));
+                .map(name ->
+                        createRoute(new PathTemplate("/" + name), "text/javascript", () -> readResource(name), gate));
         Stream<Route> documents = Stream.of(
                 createRoute(new PathTemplate("/"), "text/html", () -> readResource("index.html"), gate),
                 createRoute(new PathTemplate("/page.css"), "text/css", () -> readResource("page.css"), gate),

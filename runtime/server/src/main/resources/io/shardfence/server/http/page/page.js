@@ -35,7 +35,7 @@ function describeErrorReply({ outcome, waiting_groups: waitingGroups }) {
   if (outcome.status !== 'retryable') return outcome.reason;
   const remedies = (waitingGroups ?? []).map((/** @type {Reply} */ waiting) => waiting.remedy);
   return [`This node answers, but has no reply from a coordinator leader (${outcome.reason}).`,
-    'Check that a majority of the coordinators is running and reachable. Without that quorum no command succeeds, although shards keep serving.',
+    'Check that a majority of the coordinators is running and reachable. Without that quorum no command succeeds, and a chunk that is frozen for a move stays unavailable.',
     ...new Set(remedies)].join('\n');
 }
 
