@@ -39,6 +39,7 @@ Cells are the duration in seconds and the last tenth's share of it. The bound is
 | A recipient is judged by its most loaded replica | 167, 19% | 171, 10% | 205, 19% | 287, 36% | 206, 13% |
 | **Chosen:** both | 138, 17% | 169, 10% | 206, 19% | 212, 25% | 206, 13% |
 
+With one pair that copies nothing, 0.3.0 put 11 of 12 slots on it, and the chosen rule 2. A limit for each pair, one level behind the servers', changed no figure.
 Nested levels did as well as the chosen rule, but cost a pass over all shards for each pair of levels. I expected the limit on a server's queue to help most,
 since it chooses pairs later. It gained nothing, because the slots already keep queues short.
 

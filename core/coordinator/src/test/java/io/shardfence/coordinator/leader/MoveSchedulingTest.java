@@ -52,7 +52,7 @@ class MoveSchedulingTest {
 
         assertThat(cluster.getView().getCopies())
                 .filteredOn(copy -> copy.getDonor() == first.getDonor() && copy.getRecipient() == first.getRecipient())
-                .hasSize(1);
+                .hasSizeBetween(1, 2);
     }
 
     @Test
