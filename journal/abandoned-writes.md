@@ -57,6 +57,18 @@ the router's clock; a request that itself arrives late is not covered, as in Red
 TCP also does not tell a close from a half-close, and `nc -N` relies on the latter. Treating every end of input as a cancellation would be simpler, but
 breaks such scripts. So input counts as a batch only if its client never waited: not for an earlier reply, not for 50 ms, and not for a paused router.
 
+A script that waits for one reply and then half-closes, such as `(echo AUTH ...; sleep .1; echo SET ...) | nc -N`, is therefore no batch. Of 45 such
+writes to version 0.3.0, 12 got `OK`, 19 `UNKNOWN` and 14 `UNAVAILABLE`. None lacked a reply, so the report of silent drops did not hold for plain TCP. It did for
+TLS, where Netty's BoringSSL engine sends nothing after the client's `close_notify`, and for a last command without its line end.
+
+| Option for such a script | Why not |
+|---|---|
+| Let a handshake not count as waiting | The first write of every reconnected stock client, which is the resent one, would rest on the router's clock. |
+| Send a byte, and see whether a reset comes back | RESP has no byte that a client ignores, and a proxy acknowledges in any case. |
+| Send the attempt with a logical time from before the close | Safe, but an idle router has no recent time, so the script would still fail at random. |
+| The JDK's TLS engine, which supports a half-close | Every client would get its slower handshakes on the logic thread. Not measured. |
+| **Chosen:** keep cancelling, and always report it | The error names `QUIT`, an incomplete command gets an error, and TLS gets a reset instead of a clean close. |
+
 ## Evidence
 
 | Check | Before | After |

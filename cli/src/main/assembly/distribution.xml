@@ -41,5 +41,20 @@
         <include>org.bouncycastle:*</include>
       </includes>
     </dependencySet>
+    <!-- Netty would extract these to the temporary directory at each start, which may be full or mounted noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

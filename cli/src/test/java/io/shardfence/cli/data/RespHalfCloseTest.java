@@ -2,9 +2,11 @@ package io.shardfence.cli.data;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.Credentials;
 import java.io.IOException;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,38 @@ class RespHalfCloseTest {
 
             String replies = new String(socket.getInputStream().readAllBytes(), US_ASCII);
             assertThat(replies.lines().filter("+OK"::equals).count()).isEqualTo(COMMAND_COUNT);
+        }
+    }
+
+    @Test
+    void incompleteLastCommandGetsAnError() throws IOException {
+        try (Socket socket = new Socket(
+                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+            socket.getOutputStream().write("SET key value".getBytes(US_ASCII));
+
+            socket.shutdownOutput();
+
+            assertThat(socket.getInputStream()).hasContent("-ERR Protocol error: the input ended inside a command");
+        }
+    }
+
+    @Test
+    void tlsClientThatEndsItsOutputBeforeAReplyGetsAReset() throws IOException {
+        Credentials credentials = cluster.restartWithCredentials().getCredentials();
+        try (Socket socket = credentials
+                .createClientSslContext()
+                .getSocketFactory()
+                .createSocket(
+                        cluster.getFirstServer().host(),
+                        cluster.getFirstServer().respPort())) {
+            socket.getOutputStream().write(("AUTH " + credentials.readRespPassword() + "\r\n").getBytes(US_ASCII));
+            assertThat(socket.getInputStream().readNBytes(5)).asString(US_ASCII).isEqualTo("+OK\r\n");
+            // The last command is incomplete, so it is unanswered however fast the router is.
+            socket.getOutputStream().write("SET key 1\r\nSET key 2".getBytes(US_ASCII));
+
+            socket.shutdownOutput();
+
+            assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(IOException.class);
         }
     }
 }

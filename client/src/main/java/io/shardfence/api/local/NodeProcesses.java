@@ -100,6 +100,7 @@ final class NodeProcesses {
         }
         if (System.getProperty(HOME_PROPERTY) != null) {
             options.add("-D" + HOME_PROPERTY + "=" + System.getProperty(HOME_PROPERTY));
+            options.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         }
         if (System.getProperty(ARCHIVE_PROPERTY) != null) {
             options.add("-XX:SharedArchiveFile=" + System.getProperty(ARCHIVE_PROPERTY));

@@ -326,12 +326,17 @@ final class DataOperations {
             case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
             case RESULT_CODE_RESTORE_FENCE ->
                 failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
-            case RESULT_CODE_INVALID -> failOperation(operation, Status.INVALID, "refused the request as invalid");
+            case RESULT_CODE_INVALID ->
+                failOperation(operation, Status.INVALID, getCause(result, "refused the request as invalid"));
             default -> {
                 operation.ambiguousAttemptCount++;
                 failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);
             }
         }
+    }
+
+    private static String getCause(Result result, String defaultCause) {
+        return result.getReason().isEmpty() ? defaultCause : "refuses this client: " + result.getReason();
     }
 
     /** A SET with a successor keeps its epoch, and so succeeds only by being superseded. */
@@ -349,7 +354,7 @@ final class DataOperations {
     private void onOverload(PendingOperation operation, Result result, long nowMs) {
         String cause = result.getStorageCongested()
                 ? "refuses writes, because a replica's disk is nearly full or too slow"
-                : "has a full queue";
+                : getCause(result, "has a full queue");
         if (!result.getStorageCongested()) {
             env.tracer().hitProbe(ClientProbe.SERVER_QUEUE_FULL);
         }

@@ -66,6 +66,7 @@ public final class NodeProcess {
     public static void run(ClusterFile file, String nodeName, boolean bootstrap, Runnable onFormed) {
         NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed);
         process.checkBootstrap();
+        PlatformCheck.checkPlatform();
         ListenerSecurity security = ListenerSecurity.load(file, process.node);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> process.haltOnFailure(failure));
         try {
@@ -174,6 +175,7 @@ public final class NodeProcess {
                 .callOnEventLoop(() -> new RespServer(
                         context.runtime().getEventLoop(),
                         context.runtime().getMemoryBudget(),
+                        context.runtime().getSocketBudget(),
                         context.client(),
                         security == null ? null : security.respPassword()));
         Channel serverChannel = context.bind(context.node().respPort(), server::acceptConnection);

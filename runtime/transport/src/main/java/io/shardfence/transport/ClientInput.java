@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the requests of one client connection, in its turns and within the memory budget. */
 final class ClientInput {
@@ -21,6 +23,7 @@ final class ClientInput {
     private final PeerNetwork network;
     private final Channel channel;
     private final Link link;
+    private final @Nullable ClientRefusal refusal;
     private final MemoryBudget.Account account;
     private final FrameDecoder decoder = new FrameDecoder(byte[]::new);
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
@@ -30,7 +33,8 @@ final class ClientInput {
     private boolean awaitingBudget;
     private boolean closed;
 
-    ClientInput(PeerNetwork network, Connection connection, Link link) {
+    ClientInput(PeerNetwork network, Connection connection, Link link, @Nullable ClientRefusal refusal) {
+        this.refusal = refusal;
         this.network = network;
         this.channel = connection.getChannel();
         this.link = link;
@@ -102,8 +106,16 @@ final class ClientInput {
                 frameCount++;
                 releaseFrameBytes();
                 account.recordProgress(ClientWait.INPUT);
-                network.deliverMessage(link.getPeer(), decodeRequest(frame));
+                handleRequest(decodeRequest(frame));
             }
+        }
+    }
+
+    private void handleRequest(Envelope request) {
+        if (refusal == null) {
+            network.deliverMessage(link.getPeer(), request);
+        } else if (request.hasDataRequest()) {
+            network.send(link.getPeer(), Lane.DATA, refusal.createReply(request.getDataRequest()));
         }
     }
 

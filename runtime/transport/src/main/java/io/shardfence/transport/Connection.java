@@ -8,8 +8,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
 import java.io.IOException;
+import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: its handshake, then its incoming messages. Any error closes this connection only. */
@@ -117,17 +119,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void completeHandshake(Hello hello) throws IOException {
+        ClientRefusal refusal = inbound && hello.sourceId() == 0 ? network.admitClient(hello, channel) : null;
+        boolean refusesOperations = refusal != null && hello.lane() == Lane.DATA;
         if (inbound) {
-            // Answered even if it is refused, so that the other side can log the mismatch too.
-            sendHello(network.createHello(hello.lane(), hello.sourceId()));
+            // Answered even if it is refused, so that the other side can log the mismatch too. A client reads the
+            // refusals of its operations only after a hello of its own version.
+            Hello reply = network.createHello(hello.lane(), hello.sourceId());
+            sendHello(refusesOperations ? reply.withVersion(hello.version()) : reply);
         }
         network.validateHello(hello, channel, link);
+        if (hello.sourceId() > 0) {
+            network.admitNode(hello, channel);
+        }
+        if (refusal == null) {
+            handshakeTimer.cancel();
+        } else if (refusesOperations) {
+            // The handshake timer closes the connection, so that the client's next one can be admitted.
+            network.reportConnectionError(channel, new ProtocolException(refusal.reason()));
+        } else {
+            throw new ProtocolException(refusal.reason());
+        }
         established = true;
-        handshakeTimer.cancel();
         if (link == null) {
             link = network.getInboundLink(hello);
             if (link.getPeer() < 0) {
-                clientInput = new ClientInput(network, this, link);
+                clientInput = new ClientInput(network, this, link, refusal);
                 link.setByteCounter(clientInput::addReplyBytes);
             }
             link.adoptConnection(this);

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.Credentials;
+import io.shardfence.config.DescriptorLimits;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
@@ -42,17 +43,25 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     private final @Nullable LaneRouter laneRouter;
 
     private final Environment environment;
+    private final SocketBudget sockets;
 
     private EventLoopRuntime(ClusterFile file, int nodeId, Consumer<Throwable> onFailure) {
         Credentials credentials = file.getCredentials();
         TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
+        sockets = nodeId == 0 ? SocketBudget.createUnlimited() : new SocketBudget(DescriptorLimits.readProcessLimits());
         Function<Boolean, PeerNetwork> networkFactory = carriesTables -> {
             EventLoopGroup group =
                     Sockets.createEventLoopGroup(carriesTables ? "shardfence-table-loop" : "shardfence-loop");
             groups.add(group);
             EventLoop loop = group.next();
             return new PeerNetwork(
-                    loop, new EventLoopScheduler(loop, onFailure), file.clusterId(), nodeId, tls, carriesTables);
+                    loop,
+                    new EventLoopScheduler(loop, onFailure),
+                    file.clusterId(),
+                    nodeId,
+                    tls,
+                    sockets,
+                    carriesTables);
         };
         network = networkFactory.apply(false);
         eventLoop = network.getEventLoop();
@@ -85,6 +94,10 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     /** Returns the budget for the input and replies of all connections, which is confined to the event loop. */
     public MemoryBudget getMemoryBudget() {
         return network.getBudget();
+    }
+
+    public SocketBudget getSocketBudget() {
+        return sockets;
     }
 
     /** Every endpoint receives every message, in the order in which the endpoints were added. */
@@ -120,7 +133,12 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Opens a listening socket whose connections run on the event loop. It blocks, so call it from another thread. */
     public Channel bind(String host, int port, Consumer<Channel> initializer) {
-        return Sockets.bind(eventLoop, host, port, initializer);
+        return Sockets.bind(eventLoop, host, port, channel -> {
+            sockets.addChannel(channel);
+            if (channel.isOpen()) {
+                initializer.accept(channel);
+            }
+        });
     }
 
     /** Accepts nodes and clients. It blocks as {@link #bind} does. */

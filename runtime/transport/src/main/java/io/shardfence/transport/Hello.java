@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The first frame in each direction of a connection. A client's node id is 0. */
-record Hello(String clusterId, Lane lane, int sourceId, int targetId) {
+record Hello(int version, String clusterId, Lane lane, int sourceId, int targetId) {
     static final int VERSION = 5;
     static final int MAX_BYTES = 256;
 
@@ -16,11 +16,19 @@ record Hello(String clusterId, Lane lane, int sourceId, int targetId) {
     private static final int FIXED_BYTES = 20;
     private static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.DATA, Lane.BULK, Lane.TABLE);
 
+    Hello(String clusterId, Lane lane, int sourceId, int targetId) {
+        this(VERSION, clusterId, lane, sourceId, targetId);
+    }
+
+    Hello withVersion(int otherVersion) {
+        return new Hello(otherVersion, clusterId, lane, sourceId, targetId);
+    }
+
     byte[] encode() {
         byte[] clusterIdBytes = clusterId.getBytes(US_ASCII);
         return ByteBuffer.allocate(FIXED_BYTES + clusterIdBytes.length)
                 .putInt(MAGIC)
-                .putInt(VERSION)
+                .putInt(version)
                 .putInt(LANES.indexOf(lane))
                 .putInt(sourceId)
                 .putInt(targetId)
@@ -34,9 +42,6 @@ record Hello(String clusterId, Lane lane, int sourceId, int targetId) {
             throw new ProtocolException("it does not speak the Shardfence peer protocol");
         }
         int version = buffer.getInt();
-        if (version != VERSION) {
-            throw new ProtocolException("its protocol version is " + version + ", but this one is " + VERSION);
-        }
         int laneCode = buffer.getInt();
         int sourceId = buffer.getInt();
         int targetId = buffer.getInt();
@@ -45,6 +50,6 @@ record Hello(String clusterId, Lane lane, int sourceId, int targetId) {
                     "its handshake is malformed: lane " + laneCode + ", source " + sourceId + ", target " + targetId);
         }
         String clusterId = new String(frame, FIXED_BYTES, buffer.remaining(), US_ASCII);
-        return new Hello(clusterId.replaceAll("\\P{Graph}", "?"), LANES.get(laneCode), sourceId, targetId);
+        return new Hello(version, clusterId.replaceAll("\\P{Graph}", "?"), LANES.get(laneCode), sourceId, targetId);
     }
 }

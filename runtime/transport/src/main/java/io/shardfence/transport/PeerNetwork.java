@@ -13,6 +13,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.ResultCode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -45,6 +46,7 @@ final class PeerNetwork implements Network {
     private final String clusterId;
     private final int nodeId;
     private final @Nullable TlsContexts tls;
+    private final SocketBudget sockets;
     /** Whether this instance has {@link Lane#TABLE} alone, or all other lanes. */
     private final boolean carriesTables;
 
@@ -68,12 +70,14 @@ final class PeerNetwork implements Network {
             String clusterId,
             int nodeId,
             @Nullable TlsContexts tls,
+            SocketBudget sockets,
             boolean carriesTables) {
         this.eventLoop = eventLoop;
         this.scheduler = scheduler;
         this.clusterId = clusterId;
         this.nodeId = nodeId;
         this.tls = tls;
+        this.sockets = sockets;
         this.carriesTables = carriesTables;
         this.warnings = new WarningLog(scheduler);
         this.budget = new MemoryBudget(
@@ -166,7 +170,11 @@ final class PeerNetwork implements Network {
     }
 
     ChannelFuture openChannel(InetSocketAddress address) {
-        return Sockets.connect(eventLoop, address, Sockets::configurePeerChannel);
+        return Sockets.connect(eventLoop, address, channel -> {
+            Sockets.configurePeerChannel(channel);
+            sockets.addChannel(channel);
+            sockets.admitChannel(channel);
+        });
     }
 
     /** {@code link} is null if the other side opened the channel. */
@@ -205,9 +213,31 @@ final class PeerNetwork implements Network {
         if (tls != null && hello.sourceId() > 0 && !TlsContexts.hasNodeCertificate(channel)) {
             throw new ProtocolException("it claims node id " + hello.sourceId() + " without the node certificate");
         }
-        if (hello.sourceId() == 0 && clientLinks.size() >= MAX_CLIENT_CONNECTIONS) {
-            throw new ProtocolException("the limit of " + MAX_CLIENT_CONNECTIONS + " client connections is reached");
+    }
+
+    /** Returns why the client that sent {@code hello} is not served, or null if it is. */
+    @Nullable
+    ClientRefusal admitClient(Hello hello, Channel channel) {
+        if (hello.version() != Hello.VERSION) {
+            return new ClientRefusal(
+                    ResultCode.RESULT_CODE_INVALID,
+                    "the client's protocol version is " + hello.version() + ", but the node's is " + Hello.VERSION
+                            + "; use the client library of the cluster's release");
         }
+        boolean isFull = clientLinks.size() >= MAX_CLIENT_CONNECTIONS;
+        if (isFull || !sockets.admitClient(channel)) {
+            String limit = isFull ? MAX_CLIENT_CONNECTIONS + " connections" : sockets.describeClientLimit();
+            return new ClientRefusal(ResultCode.RESULT_CODE_OVERLOADED, "clients are limited to " + limit);
+        }
+        return null;
+    }
+
+    void admitNode(Hello hello, Channel channel) throws ProtocolException {
+        if (hello.version() != Hello.VERSION) {
+            throw new ProtocolException(
+                    "its protocol version is " + hello.version() + ", but this one is " + Hello.VERSION);
+        }
+        sockets.admitChannel(channel);
     }
 
     /** Each connection of a client is a peer of its own, and carries the replies of every lane. */

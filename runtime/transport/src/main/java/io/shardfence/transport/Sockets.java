@@ -27,7 +27,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
-/** Creates sockets with epoll where it is available, and holds their TCP options. */
+/** Creates sockets, and holds their TCP options. Only a client may lack epoll: a node does not start without it. */
 final class Sockets {
     /** Long enough for a slow link, short enough that the kernel's SYN backoff stays at 2 s or less. */
     private static final int CONNECT_TIMEOUT_MS = 3_500;

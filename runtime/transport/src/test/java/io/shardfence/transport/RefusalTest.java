@@ -10,6 +10,9 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.Result;
+import io.shardfence.protocol.wire.ResultCode;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -131,6 +134,36 @@ class RefusalTest extends PeerFixture {
         sender.send(1, Lane.DATA, REQUEST);
         assertThat(takeEvent(receiver.deliveries).peer()).isEqualTo(2);
         assertThat(sender.disconnects).isEmpty();
+    }
+
+    @Test
+    void clientOfAnotherVersionGetsADefiniteErrorForEachOperation() throws Exception {
+        ClusterFile file = createCluster("a", false);
+        TestPeer receiver = startPeer(file, 1);
+        Hello hello = new Hello(Hello.VERSION - 1, file.clusterId(), Lane.DATA, 0, 1);
+        Envelope.Builder request = Envelope.newBuilder();
+        request.getDataRequestBuilder()
+                .addOperationsBuilder()
+                .setSession(7)
+                .setSequence(8)
+                .setAttempt(1);
+        byte[] requestBytes = request.build().toByteArray();
+
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
+            socket.getOutputStream().write(createStream(hello.encode(), requestBytes.length, requestBytes));
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+
+            assertThat(Hello.decode(input.readNBytes(input.readInt())).version())
+                    .isEqualTo(hello.version());
+            Result result = Envelope.parseFrom(input.readNBytes(input.readInt()))
+                    .getDataReply()
+                    .getResults(0);
+            assertThat(List.of(result.getSession(), result.getSequence())).containsExactly(7L, 8L);
+            assertThat(result.getAttempt()).isEqualTo(1);
+            assertThat(result.getCode()).isEqualTo(ResultCode.RESULT_CODE_INVALID);
+            assertThat(result.getReason()).contains("protocol version is " + hello.version());
+        }
+        assertThat(receiver.deliveries).isEmpty();
     }
 
     @Test

@@ -25,6 +25,7 @@ final class HttpConnections {
 
     private final MemoryBudget budget;
     private final LongSupplier clockMs;
+    private final int maxConnectionCount;
 
     /** In the order of their last progress. */
     private final Map<Connection, Usage> usages = new LinkedHashMap<>();
@@ -41,14 +42,19 @@ final class HttpConnections {
     private record Usage(MemoryBudget.Account account, long heldBytes, long progressMs) {}
 
     HttpConnections(MemoryBudget budget, LongSupplier clockMs) {
+        this(budget, clockMs, MAX_CONNECTION_COUNT);
+    }
+
+    HttpConnections(MemoryBudget budget, LongSupplier clockMs, int descriptorCount) {
+        this.maxConnectionCount = Math.min(MAX_CONNECTION_COUNT, descriptorCount);
         this.budget = budget;
         this.clockMs = clockMs;
     }
 
     /** At the limit, the connection that has waited longest makes room, so that readers cannot lock out a stop. */
     boolean add(Connection connection) {
-        closeOldestWhile(() -> usages.size() >= MAX_CONNECTION_COUNT, usage -> true);
-        if (usages.size() >= MAX_CONNECTION_COUNT) {
+        closeOldestWhile(() -> usages.size() >= maxConnectionCount, usage -> true);
+        if (usages.size() >= maxConnectionCount) {
             return false;
         }
         usages.put(

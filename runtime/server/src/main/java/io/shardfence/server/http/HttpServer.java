@@ -30,14 +30,19 @@ public final class HttpServer implements Listener {
     private HttpServer(NodeContext context, Router router, HttpConnections limits) {
         this.limits = limits;
         this.router = router;
-        serverChannel = context.bind(context.node().httpPort(), this::acceptConnection);
+        serverChannel = context.bind(context.node().httpPort(), channel -> {
+            // HttpConnections enforces this port's share of the sockets.
+            context.runtime().getSocketBudget().admitChannel(channel);
+            acceptConnection(channel);
+        });
     }
 
     /** Opens the node's HTTP port. It blocks, so it must not run on the event loop. */
     public static Listener start(NodeContext context) {
         HttpConnections limits = new HttpConnections(
                 context.runtime().getMemoryBudget(),
-                context.runtime().getEnvironment().scheduler()::getNowMs);
+                context.runtime().getEnvironment().scheduler()::getNowMs,
+                context.runtime().getSocketBudget().getLimits().getMaxHttpConnectionCount());
         // Encoding a page would delay a stop. The gates bound the queues of the encoders.
         ThreadFactory threads = new DefaultThreadFactory("http-worker", true);
         QueryGates gates = QueryGates.create(

@@ -29,7 +29,8 @@ final class OperationWindow {
     private static final DataResult CANCELLED_RESULT = new DataResult(
             DataResult.Status.UNAVAILABLE,
             ByteString.EMPTY,
-            "the write was not applied, because its client closed the connection before the reply");
+            "the write was not applied, because its client closed the connection before the reply; end a script with"
+                    + " QUIT instead");
 
     private final Keyspace keyspace;
     private final ConnectionMemory memory;

@@ -90,7 +90,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Commands start only after the poll, because the same poll may show that their client has closed. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        history.recordInput(replies.isEmpty() && !input.isReadable() && parser.isBetweenCommands());
+        history.recordInput(isIdle());
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
         hasNewInput = true;
         countInputBytes();
@@ -113,6 +113,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             if (!endedAsBatch) {
                 window.cancelWrites();
             }
+            if (event instanceof SslCloseCompletionEvent && !isIdle()) {
+                resetConnection();
+            }
             turnTrigger.run();
         }
     }
@@ -133,6 +136,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             LOG.warn("closing RESP connection from {}", channel.remoteAddress(), cause);
         }
         abortConnection();
+    }
+
+    /** Returns whether all input has been answered. */
+    private boolean isIdle() {
+        return replies.isEmpty() && !input.isReadable() && parser.isBetweenCommands();
+    }
+
+    /** BoringSSL's engine sends nothing after the client's close_notify, so a TCP reset is the only possible error. */
+    private void resetConnection() {
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        channel.unsafe().close(channel.voidPromise());
     }
 
     private void resumeReading() {
@@ -180,7 +194,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             Request request = parser.parseRequest(input, handshake.isAuthenticated());
             if (request == null) {
                 closing = inputEnded && !parser.isAwaitingMemory();
-                return !parser.isAwaitingMemory();
+                if (!closing || (!input.isReadable() && parser.isBetweenCommands())) {
+                    return !parser.isAwaitingMemory();
+                }
+                request = new Request.Malformed("the input ended inside a command");
             }
             memory.bytes.recordProgress(ClientWait.INPUT);
             Execution execution = createExecution(request);

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.EventExecutor;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.transport.MemoryBudget;
+import io.shardfence.transport.SocketBudget;
 import io.shardfence.transport.TurnQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,31 +21,45 @@ public final class RespServer {
     private static final long MAX_TRANSFER_BYTES = 40 << 20;
 
     private final RouterContext router;
+    private final SocketBudget sockets;
     private final @Nullable String password;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
     private long nextConnectionId = 1;
     private @Nullable Runnable onDrained;
 
-    RespServer(EventExecutor executor, MemoryBudget budget, Keyspace keyspace, @Nullable String password) {
+    RespServer(
+            EventExecutor executor,
+            MemoryBudget budget,
+            SocketBudget sockets,
+            Keyspace keyspace,
+            @Nullable String password) {
         this.router = new RouterContext(
                 keyspace,
                 new LoopMonitor(executor),
                 new TurnQueue(executor),
                 budget,
                 new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}));
+        this.sockets = sockets;
         this.password = password;
     }
 
     /** {@code password} is null if clients need no AUTH. */
-    public RespServer(EventExecutor executor, MemoryBudget budget, ClusterClient client, @Nullable String password) {
-        this(executor, budget, Keyspace.create(client), password);
+    public RespServer(
+            EventExecutor executor,
+            MemoryBudget budget,
+            SocketBudget sockets,
+            ClusterClient client,
+            @Nullable String password) {
+        this(executor, budget, sockets, Keyspace.create(client), password);
     }
 
     /** Serves {@code channel}, which must run on the client's event loop. */
     public void acceptConnection(Channel channel) {
-        if (connections.size() >= MAX_CONNECTION_COUNT) {
+        boolean isFull = connections.size() >= MAX_CONNECTION_COUNT;
+        if (isFull || !sockets.admitClient(channel)) {
+            String limit = isFull ? String.valueOf(MAX_CONNECTION_COUNT) : sockets.describeClientLimit();
             ByteBuf output = channel.alloc().buffer();
-            new Reply.Line('-', "ERR max number of clients reached: " + MAX_CONNECTION_COUNT).writeTo(output);
+            new Reply.Line('-', "ERR max number of clients reached: " + limit).writeTo(output);
             var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);
             return;
         }

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.shardfence.transport.MemoryBudget;
+import io.shardfence.transport.SocketBudget;
 
 /** One connection to a RespServer, without a socket. A string holds one byte in each character. */
 final class TestConnection {
@@ -19,7 +20,7 @@ final class TestConnection {
         keyspace = new FakeKeyspace(seed);
         channel.freezeTime();
         budget = new MemoryBudget(channel.eventLoop(), 512 << 20, warning -> {});
-        server = new RespServer(channel.eventLoop(), budget, keyspace, password);
+        server = new RespServer(channel.eventLoop(), budget, SocketBudget.createUnlimited(), keyspace, password);
         server.acceptConnection(channel);
     }
 

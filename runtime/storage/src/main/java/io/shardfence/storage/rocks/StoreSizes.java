@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.config.DescriptorLimits;
+
 /**
  * Divides the memory budget, and scales the files to the disk, so that the space that compaction needs is a small share
  * of a disk of any size. See journal/leveled-state-store.md.
@@ -26,7 +28,9 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
     }
 
     int getOpenFileCount() {
-        return (int) Math.min(memoryBudgetBytes / 32 / OPEN_FILE_BYTES, MAX_OPEN_FILE_COUNT);
+        int maxCount = Math.min(
+                MAX_OPEN_FILE_COUNT, DescriptorLimits.readProcessLimits().getMaxTableFileCount());
+        return (int) Math.min(memoryBudgetBytes / 32 / OPEN_FILE_BYTES, maxCount);
     }
 
     /** The block cache holds the indexes and filters too. */

@@ -1,0 +1,26 @@
+package io.shardfence.transport;
+
+import io.shardfence.protocol.wire.DataReply;
+import io.shardfence.protocol.wire.DataRequest;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.ResultCode;
+
+/**
+ * Why a node does not serve a client's data connection. Closing it would leave the client's writes {@code UNKNOWN}, so
+ * each operation gets this result instead. The fields that it uses are the same in every protocol version.
+ */
+record ClientRefusal(ResultCode code, String reason) {
+    Envelope createReply(DataRequest request) {
+        DataReply.Builder reply = DataReply.newBuilder();
+        for (Operation operation : request.getOperationsList()) {
+            reply.addResultsBuilder()
+                    .setSession(operation.getSession())
+                    .setSequence(operation.getSequence())
+                    .setAttempt(operation.getAttempt())
+                    .setCode(code)
+                    .setReason(reason);
+        }
+        return Envelope.newBuilder().setDataReply(reply).build();
+    }
+}
