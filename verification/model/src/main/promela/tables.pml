@@ -1,326 +1,290 @@
 /*
- * One copy whose rows reach the three replicas of the recipient as table files, outside the log.
- * The log appears as its committed entries, and only names the files. Each replica has a
- * volatile state, a durable state and durable files.
+ * One staged copy whose rows reach the three replicas of the recipient as table files, outside the
+ * log. The log appears as its committed entries, and only names the files. A file is temporary: a
+ * replica may lack it when it applies the entry, and always lacks it in a replay.
  *
- * The donor may always supply a file that is not logged yet, and never one that is.
+ * The donor supplies any range again until the confirmation, and nothing afterwards.
  */
 
 #include "checks.pml"
 
 #define REPLICAS 3
 #define QUORUM 2
-#ifndef FILES
-#define FILES 2 /* Leader and MistakeFile assume this value. */
-#endif
+#define MAX_INDEX 15
+#define NO_GAP FILES
+#define NO_REPLICA REPLICAS
 
 byte fileCount = FILES;
-bool hasTwoDonorLeaders; /* Both files are for one range. Otherwise they are for consecutive ranges. */
-bool commitsCopy = true;
-bool dropsCopy;
-byte maxCrashes = 1;
-byte maxDiskLosses;
-byte maxReplacements;
+/* The faults that may still happen. */
+byte missedFileCount;
+byte crashCount;
+byte diskLossCount;
+byte silenceCount;
+byte fullReplica = NO_REPLICA; /* It never has space for a file. */
+bool compactsLog;
 
 mtype = {
-  RowsAreExact,   /* a replica has exactly the accepted files' rows after the commit, and none after the drop */
-  ReplicasCatchUp /* while a replica is behind the log, some replica can take a step toward its end */
+  RowsAreExact,   /* a replica that has applied the confirmation has exactly the rows of the confirmed files */
+  ReplicasCatchUp /* once faults cease, the copy is confirmed and every live replica applies the whole log */
 };
-mtype = { FileIsFetched, FileIsSkipped, ReplicaIsRebuilt, EarlyIngestionIsRepeated, AllFilesAreDeleted }; /* goals */
+mtype = { RewoundCopyIsConfirmed, ReplicaIsRebuilt, ReplayFindsRows }; /* goals */
 mtype = {
-  file_logged_without_quorum,    /* one holder suffices */
-  unsynced_file_counts,          /* a replica counts as a holder before the file is durable */
-  file_id_names_range,           /* two donor leaders give their files for one range the same id */
-  refused_file_is_ingested,      /* a batch ingests its file before it checks the cursor */
-  file_deleted_before_flush,     /* a file is deleted when its entry is applied, not when that is durable */
-  volatile_drop_deletes_file,    /* a file is deleted when the drop is applied, not when that is durable */
-  unknown_copy_deletes_file,     /* a replica that has not applied the copy's first entry deletes its files */
-  absent_copy_counts_as_dropped, /* a peer says "dropped" of any copy that it no longer has */
-  drop_spares_skipped_range,     /* a drop deletes only the rows that this replica knows it ingested */
-  rebuild_on_first_answer,       /* a replica discards its state although another peer may have the file */
-  replacement_lacks_file         /* a replica is replaced by one that has not applied the logged files */
+  entry_waits_for_file,       /* a replica that lacks a file stops applying */
+  replay_ignores_stored_rows, /* a replayed batch is a gap although its file was ingested */
+  report_before_ingestion,    /* a replica reports before its ingestions are durable */
+  report_before_rewind_flush, /* a replica reports while a replay would repeat the rewind */
+  report_outlives_state,      /* a report counts after its replica's state was lost or discarded */
+  report_outlives_rewind,     /* a report counts for files that a rewind has replaced */
+  confirmation_without_quorum,
+  gap_is_not_rewound,
+  rewind_keeps_rows,
+  gap_passes_confirmation,    /* a replica with a gap applies the confirmation */
+  snapshot_omits_gap,         /* a snapshot of an incomplete copy arrives as a complete one */
+  gap_prevents_snapshot,      /* a replica offers no snapshot while it has an unconfirmed gap */
+  gap_counts_as_flush         /* a state with a gap lets the log be discarded */
 };
 
-/* ---- The log. Index 1 begins the copy, batches follow, and the last entry commits or drops it. ---- */
+/* ---- The log. The cursor counts files, and a set of rows is the bit set of their batches' indexes. ---- */
 
-#define BEGIN_INDEX 1
-byte lastIndex = BEGIN_INDEX;
-byte fileIndexes[FILES]; /* the index of the batch that names the file, or 0 */
-byte acceptedFiles;      /* the logged files whose batch starts at the copy's cursor */
-byte endIndex;
-bool isDropped;
+#define BATCH 1
+#define REWIND 2
+#define CONFIRMATION 3
+byte kinds[MAX_INDEX + 1];
+byte ranges[MAX_INDEX + 1]; /* the cursor at which a batch begins, or to which a rewind returns */
+byte lastIndex, baseIndex, rewindIndex, cursor;
+int rowsFrom[FILES + 1];    /* the batches ever logged at or above each cursor */
+int expectedRows;
 
-#define isScanComplete (hasTwoDonorLeaders -> acceptedFiles != 0 : acceptedFiles == BIT(fileCount) - 1)
+#define isConfirmed (kinds[lastIndex] == CONFIRMATION)
+#define rowsAt(range) (rowsFrom[range] & ~rowsFrom[range + 1])
 
-/* ---- Replicas. A set of rows is the bit set of the files that they came from. ---- */
+/* ---- Replicas ---- */
 
 typedef Replica {
-  bool hasState;
-  byte appliedIndex;
-  byte durableIndex;
-  byte rows;
-  byte durableRows;
-  byte unflushedIngestions; /* they may survive a crash that loses their entries */
-  byte files;
-  byte unsyncedFiles;       /* only under unsynced_file_counts */
-  byte skippedFiles         /* only under drop_spares_skipped_range */
+  byte appliedIndex, durableIndex;
+  byte gap = NO_GAP, durableGap = NO_GAP; /* the cursor of the first missing file */
+  int rows, durableRows;
+  int pendingRows;    /* ingestions that are not durable yet */
+  byte restartIndex;  /* the files of the entries up to here were lost in a restart */
+  byte recoveryIndex; /* an emptied disk is wrong until this entry is applied */
+  bool hasReported
 }
 Replica replicas[REPLICAS];
+byte silentReplica = NO_REPLICA;
+byte each;
 
-byte crashCount, diskLossCount, replacementCount;
-byte eachReplica, eachFile, enabledCount;
+#define self replicas[r]
+#define isLive(r) (silentReplica != r)
+#define nextKind(r) (isLive(r) && replicas[r].appliedIndex >= baseIndex -> kinds[replicas[r].appliedIndex + 1] : 0)
+#define COUNT_REPLICAS(predicate) (predicate(0) + predicate(1) + predicate(2))
 
-#define peer(r, offset) replicas[(r + offset) % REPLICAS]
-#define holds(replica, f) CONTAINS(replica.files, f)
-#define holderCount(f) (holds(replicas[0], f) + holds(replicas[1], f) + holds(replicas[2], f))
-#define hasEnded(index) (endIndex != 0 && index >= endIndex)
+/* ---- The leader: StagingQueue and Confirmations ---- */
 
-/* ---- The recipient's leader ---- */
-
-#define canStageFile(r, f) \
-  (endIndex == 0 && fileIndexes[f] == 0 && !holds(replicas[r], f) \
-   && (hasTwoDonorLeaders || acceptedFiles == BIT(f) - 1))
-inline StageFile(r, f) {
-  printf("STEP StageFile replica=%d file=%d\n", r, f);
-  replicas[r].files = replicas[r].files | BIT(f);
-  replicas[r].unsyncedFiles = (HAS_RACE(unsynced_file_counts) -> replicas[r].unsyncedFiles | BIT(f) : 0)
-}
-
-#define canLogBatch(f) \
-  (endIndex == 0 && fileIndexes[f] == 0 && holderCount(f) >= (HAS_RACE(file_logged_without_quorum) -> 1 : QUORUM))
-inline LogBatch(f) {
-  printf("STEP LogBatch file=%d\n", f);
+inline appendEntry(kind, range) {
   lastIndex++;
-  fileIndexes[f] = lastIndex;
-  acceptedFiles = acceptedFiles | (isScanComplete -> 0 : BIT(f))
+  kinds[lastIndex] = kind;
+  ranges[lastIndex] = range
 }
 
-inline LogEnd(isDrop) {
-  printf("STEP LogEnd dropped=%d\n", isDrop);
-  lastIndex++;
-  endIndex = lastIndex;
-  isDropped = isDrop
+inline LogBatch() {
+  printf("STEP LogBatch\n");
+  appendEntry(BATCH, cursor);
+  cursor++;
+  FOR_EACH(each, cursor) { rowsFrom[each] = rowsFrom[each] | BIT(lastIndex) }
+  expectedRows = expectedRows | BIT(lastIndex)
 }
 
-/* ---- Applying ---- */
-
-#define isNextIndex(r, index) (replicas[r].hasState && replicas[r].appliedIndex + 1 == index)
-#define needsFile(r, f) (isNextIndex(r, fileIndexes[f]) && CONTAINS(acceptedFiles, f))
-#define lacksFile(r, f) (needsFile(r, f) && !holds(replicas[r], f))
-
-#define canApplyBegin(r) isNextIndex(r, BEGIN_INDEX)
-inline ApplyBegin(r) {
-  printf("STEP ApplyBegin replica=%d\n", r);
-  replicas[r].appliedIndex++
+/* The gap of a replica that the leader does not await causes no rewind. */
+#define canLogRewind(r) (!isConfirmed && isLive(r) && r != fullReplica && self.gap != NO_GAP \
+    && self.appliedIndex >= rewindIndex && !HAS_RACE(gap_is_not_rewound))
+inline LogRewind(r) {
+  printf("STEP LogRewind replica=%d\n", r);
+  cursor = replicas[r].gap;
+  appendEntry(REWIND, cursor);
+  rewindIndex = lastIndex;
+  expectedRows = expectedRows & ~rowsFrom[cursor];
+  FOR_EACH(each, REPLICAS) {
+    replicas[each].hasReported = replicas[each].hasReported && HAS_RACE(report_outlives_rewind)
+  }
 }
 
-inline ingestFile(r, file) {
-  replicas[r].rows = replicas[r].rows | BIT(file);
-  replicas[r].unflushedIngestions = replicas[r].unflushedIngestions | BIT(file)
+/* The grace period for the third replica may end at any moment. */
+#define isReporter(r) replicas[r].hasReported
+#define canLogConfirmation (!isConfirmed && cursor == fileCount \
+    && COUNT_REPLICAS(isReporter) >= (HAS_RACE(confirmation_without_quorum) -> 1 : QUORUM))
+inline LogConfirmation() {
+  printf("STEP LogConfirmation\n");
+  appendEntry(CONFIRMATION, 0)
 }
 
-/* A batch that does not start at the cursor needs no file. */
-#define canApplyBatch(r, f) (isNextIndex(r, fileIndexes[f]) && !lacksFile(r, f))
-inline ApplyBatch(r, f) {
-  printf("STEP ApplyBatch replica=%d file=%d\n", r, f);
-  markGoal(EarlyIngestionIsRepeated, needsFile(r, f) && CONTAINS(replicas[r].rows, f));
+/* ---- Each replica: RecipientActions and StagingReporter ---- */
+
+#define mayHoldFile(r) (self.appliedIndex >= self.restartIndex && r != fullReplica)
+inline IngestFile(r) {
+  printf("STEP IngestFile replica=%d\n", r);
+  self.appliedIndex++;
+  self.rows = self.rows | BIT(self.appliedIndex);
+  self.pendingRows = self.pendingRows | BIT(self.appliedIndex)
+}
+
+#define canApplyWithoutFile(r) \
+  (nextKind(r) == BATCH && (!mayHoldFile(r) || missedFileCount > 0) && !HAS_RACE(entry_waits_for_file))
+inline ApplyWithoutFile(r) {
+  printf("STEP ApplyWithoutFile replica=%d\n", r);
+  missedFileCount = missedFileCount - mayHoldFile(r);
+  self.appliedIndex++;
   if
-  :: needsFile(r, f) || (HAS_RACE(refused_file_is_ingested) && holds(replicas[r], f)) -> ingestFile(r, f)
-  :: else
-  fi;
-  replicas[r].appliedIndex++
+  :: (self.rows & rowsAt(ranges[self.appliedIndex])) != 0 && !HAS_RACE(replay_ignores_stored_rows) ->
+     markGoal(ReplayFindsRows, isConfirmed)
+  :: else -> self.gap = (self.gap == NO_GAP -> ranges[self.appliedIndex] : self.gap)
+  fi
 }
 
-#define canMistakeFile(r, f) (HAS_RACE(file_id_names_range) && needsFile(r, f) && holds(replicas[r], 1 - f))
-inline MistakeFile(r, f) {
-  printf("STEP MistakeFile replica=%d file=%d\n", r, f);
-  ingestFile(r, (1 - f));
-  replicas[r].appliedIndex++
+inline ApplyRewind(r) {
+  printf("STEP ApplyRewind replica=%d\n", r);
+  self.appliedIndex++;
+  self.rows = (HAS_RACE(rewind_keeps_rows) -> self.rows : self.rows & ~rowsFrom[ranges[self.appliedIndex]]);
+  self.gap = (self.gap >= ranges[self.appliedIndex] -> NO_GAP : self.gap)
 }
 
-#define canApplyEnd(r) isNextIndex(r, endIndex)
-inline ApplyEnd(r) {
-  printf("STEP ApplyEnd replica=%d\n", r);
-  replicas[r].rows = (isDropped -> replicas[r].rows & replicas[r].skippedFiles : replicas[r].rows);
-  replicas[r].appliedIndex++
+#define canApplyConfirmation(r) \
+  (nextKind(r) == CONFIRMATION && (self.gap == NO_GAP || HAS_RACE(gap_passes_confirmation)))
+inline ApplyConfirmation(r) {
+  printf("STEP ApplyConfirmation replica=%d\n", r);
+  self.appliedIndex++;
+  check(RowsAreExact, self.rows == expectedRows);
+  markGoal(RewoundCopyIsConfirmed, rewindIndex > 0)
 }
 
-#define canFlush(r) (replicas[r].durableIndex < replicas[r].appliedIndex)
+#define canReport(r) (!isConfirmed && cursor == fileCount && isLive(r) && !self.hasReported \
+    && self.appliedIndex == lastIndex && self.gap == NO_GAP \
+    && (self.pendingRows == 0 || HAS_RACE(report_before_ingestion)) \
+    && (self.durableIndex >= rewindIndex || HAS_RACE(report_before_rewind_flush)))
+inline Report(r) {
+  printf("STEP Report replica=%d\n", r);
+  self.hasReported = true
+}
+
+/* ---- The store, log retention and snapshots. rebuild.pml has the steps of a snapshot. ---- */
+
+inline CompleteIngestions(r) {
+  printf("STEP CompleteIngestions replica=%d\n", r);
+  self.durableRows = self.durableRows | self.pendingRows;
+  self.pendingRows = 0
+}
+
 inline Flush(r) {
   printf("STEP Flush replica=%d\n", r);
-  replicas[r].durableIndex = replicas[r].appliedIndex;
-  replicas[r].durableRows = replicas[r].rows;
-  replicas[r].unflushedIngestions = 0
+  self.durableIndex = self.appliedIndex;
+  self.durableGap = self.gap;
+  self.durableRows = self.rows;
+  self.pendingRows = 0
 }
 
-/* ---- A replica that lacks a file ---- */
-
-#define canFetchFile(r, f) (lacksFile(r, f) && holderCount(f) > 0)
-inline FetchFile(r, f) {
-  printf("STEP FetchFile replica=%d file=%d\n", r, f);
-  markGoal(FileIsFetched, true);
-  replicas[r].files = replicas[r].files | BIT(f)
+inline replaceState(r, newIndex, newRows, newGap) {
+  self.appliedIndex = newIndex;
+  self.rows = newRows;
+  self.gap = newGap;
+  self.hasReported = self.hasReported && HAS_RACE(report_outlives_state);
+  Flush(r)
 }
 
-#define saysDropped(replica) \
-  (hasEnded(replica.appliedIndex) && (isDropped || HAS_RACE(absent_copy_counts_as_dropped)))
-#define canSkipFile(r, f) (lacksFile(r, f) && (saysDropped(peer(r, 1)) || saysDropped(peer(r, 2))))
-inline SkipFile(r, f) {
-  printf("STEP SkipFile replica=%d file=%d\n", r, f);
-  markGoal(FileIsSkipped, true);
-  replicas[r].skippedFiles = (HAS_RACE(drop_spares_skipped_range) -> replicas[r].skippedFiles | BIT(f) : 0);
-  replicas[r].appliedIndex++
+#define releasesEntry(r) \
+  (replicas[r].durableIndex > baseIndex && (replicas[r].durableGap == NO_GAP || HAS_RACE(gap_counts_as_flush)))
+
+#define isIncomplete(r) (kinds[replicas[r].appliedIndex + 1] == CONFIRMATION && replicas[r].gap != NO_GAP)
+#define canInstallSnapshot(r, source) (isLive(r) && isLive(source) \
+    && (self.appliedIndex < baseIndex || isIncomplete(r)) && !isIncomplete(source) \
+    && replicas[source].appliedIndex > self.appliedIndex && replicas[source].durableIndex >= baseIndex \
+    && replicas[source].durableIndex == replicas[source].appliedIndex \
+    && (replicas[source].gap == NO_GAP || !HAS_RACE(gap_prevents_snapshot)))
+inline InstallSnapshot(r, source) {
+  printf("STEP InstallSnapshot replica=%d\n", r);
+  markGoal(ReplicaIsRebuilt, isIncomplete(r));
+  replaceState(r, replicas[source].appliedIndex, replicas[source].rows,
+      (HAS_RACE(snapshot_omits_gap) -> NO_GAP : replicas[source].gap))
 }
 
-#define setState(r, isPresent, index, newRows) \
-  replicas[r].hasState = isPresent; \
-  replicas[r].appliedIndex = index; \
-  replicas[r].durableIndex = replicas[r].appliedIndex; \
-  replicas[r].rows = newRows; \
-  replicas[r].durableRows = replicas[r].rows; \
-  replicas[r].unflushedIngestions = 0
+/* ---- Faults ---- */
 
-/*
- * Every peer must say that it lacks the file, or a quorum must have flushed its entry. Silence is no answer. The replica
- * keeps its other files.
- */
-#define hasFlushedEntry(replica, f) (replica.hasState && replica.durableIndex >= fileIndexes[f])
-#define hasDiscardedFile(replica, f) (replica.appliedIndex >= fileIndexes[f] && !holds(replica, f))
-#define canRequestRebuild(r, f) \
-  (lacksFile(r, f) && (hasDiscardedFile(peer(r, 1), f) || hasDiscardedFile(peer(r, 2), f)) \
-   && (holderCount(f) == 0 || (hasFlushedEntry(peer(r, 1), f) && hasFlushedEntry(peer(r, 2), f)) \
-       || HAS_RACE(rebuild_on_first_answer)))
-inline RequestRebuild(r) {
-  printf("STEP RequestRebuild replica=%d\n", r);
-  markGoal(ReplicaIsRebuilt, true);
-  setState(r, false, 0, 0)
+inline restartReplica(index) {
+  replicas[index].appliedIndex = replicas[index].durableIndex;
+  replicas[index].gap = replicas[index].durableGap;
+  replicas[index].rows = replicas[index].durableRows;
+  replicas[index].pendingRows = 0;
+  replicas[index].restartIndex = lastIndex
 }
 
-#define canInstallSnapshot(r, offset) (!replicas[r].hasState && peer(r, offset).hasState)
-inline InstallSnapshot(r, offset) {
-  printf("STEP InstallSnapshot replica=%d source=%d\n", r, (r + offset) % REPLICAS);
-  setState(r, true, peer(r, offset).appliedIndex, peer(r, offset).rows)
+inline Crash(r) {
+  printf("STEP Crash replica=%d\n", r);
+  crashCount--;
+  restartReplica(r)
 }
 
-/*
- * The earliest safe deletion. The code waits longer, for the retained index, which spares its
- * peers a rebuild; but the disk budget may raise that index, so no property may depend on it.
- */
-#define isEntryDurable(r, f) \
-  (fileIndexes[f] != 0 && fileIndexes[f] <= \
-   (HAS_RACE(file_deleted_before_flush) -> replicas[r].appliedIndex : replicas[r].durableIndex))
-#define canDeleteFile(r, f) \
-  (holds(replicas[r], f) \
-   && (isEntryDurable(r, f) || hasEnded(replicas[r].durableIndex) \
-       || (HAS_RACE(volatile_drop_deletes_file) && isDropped && hasEnded(replicas[r].appliedIndex)) \
-       || (HAS_RACE(unknown_copy_deletes_file) && replicas[r].appliedIndex < BEGIN_INDEX)))
-inline DeleteFile(r, f) {
-  printf("STEP DeleteFile replica=%d file=%d\n", r, f);
-  replicas[r].files = replicas[r].files & ~BIT(f);
-  markGoal(AllFilesAreDeleted,
-      endIndex != 0 && !isDropped && (replicas[0].files | replicas[1].files | replicas[2].files) == 0)
+inline CutPower() {
+  printf("STEP CutPower\n");
+  crashCount--;
+  FOR_EACH(each, REPLICAS) { restartReplica(each) }
 }
 
-/* ---- Faults and membership ---- */
-
-#define canCrash(r) (crashCount < maxCrashes && (canFlush(r) || replicas[r].unsyncedFiles != 0))
-inline Crash(r, keepsIngestions) {
-  printf("STEP Crash replica=%d keeps_ingestions=%d\n", r, keepsIngestions);
-  crashCount++;
-  replicas[r].files = replicas[r].files & ~replicas[r].unsyncedFiles;
-  replicas[r].unsyncedFiles = 0;
-  setState(r, replicas[r].hasState, replicas[r].durableIndex,
-      replicas[r].durableRows | (keepsIngestions -> replicas[r].unflushedIngestions : 0))
-}
-
+/* One wrong disk at a time. A replica recovers only while both of its peers answer. */
+#define isRecovered(r) (replicas[r].appliedIndex >= replicas[r].recoveryIndex)
+#define isGroupHealthy (COUNT_REPLICAS(isRecovered) == REPLICAS && silentReplica == NO_REPLICA)
 inline LoseDisk(r) {
   printf("STEP LoseDisk replica=%d\n", r);
-  diskLossCount++;
-  replicas[r].files = 0;
-  setState(r, false, 0, 0)
+  diskLossCount--;
+  replaceState(r, 0, 0, NO_GAP);
+  self.restartIndex = lastIndex;
+  self.recoveryIndex = lastIndex
 }
 
-/* The former host keeps its files until the new replica has durably applied every entry that may name one. */
-#define canReplaceReplica(r, offset) \
-  (replacementCount < maxReplacements && peer(r, offset).hasState \
-   && (peer(r, offset).appliedIndex == lastIndex || HAS_RACE(replacement_lacks_file)))
-inline ReplaceReplica(r, offset) {
-  printf("STEP ReplaceReplica replica=%d\n", r);
-  replacementCount++;
-  replicas[r].files = 0;
-  InstallSnapshot(r, offset)
-}
-
-/* ---- Properties ---- */
-
-#define isCaughtUp(r) (replicas[r].appliedIndex == lastIndex)
-
-inline checkInvariants() {
-  enabledCount = 0;
-  FOR_EACH(eachReplica, REPLICAS) {
-    check(RowsAreExact, !hasEnded(replicas[eachReplica].appliedIndex)
-        || replicas[eachReplica].rows == (isDropped -> 0 : acceptedFiles));
-    enabledCount = enabledCount + canApplyBegin(eachReplica) + canApplyEnd(eachReplica) +
-        canInstallSnapshot(eachReplica, 1) + canInstallSnapshot(eachReplica, 2);
-    FOR_EACH(eachFile, FILES) {
-      enabledCount = enabledCount + canApplyBatch(eachReplica, eachFile) + canFetchFile(eachReplica, eachFile) +
-          canSkipFile(eachReplica, eachFile) + canRequestRebuild(eachReplica, eachFile)
-    }
-  }
-  check(ReplicasCatchUp, enabledCount > 0 || (isCaughtUp(0) && isCaughtUp(1) && isCaughtUp(2)));
-  eachReplica = 0; eachFile = 0; enabledCount = 0
+inline FallSilent(r) {
+  printf("STEP FallSilent replica=%d\n", r);
+  silenceCount--;
+  silentReplica = r
 }
 
 /* ---- Drivers ---- */
 
-#define ACTION(guard, effect) d_step { (guard) -> effect; checkInvariants() }
+#define ACTION(guard, effect) d_step { (guard) -> effect; each = 0 }
+#define isCaughtUp(r) (!isLive(r) || replicas[r].appliedIndex == lastIndex)
 
 proctype Leader() {
   do
-  :: ACTION(canLogBatch(0), LogBatch(0))
-  :: ACTION(canLogBatch(1), LogBatch(1))
-  :: ACTION(commitsCopy && endIndex == 0 && isScanComplete, LogEnd(false))
-  :: ACTION(dropsCopy && endIndex == 0, LogEnd(true))
+  :: ACTION(cursor < fileCount, LogBatch())
+  :: ACTION(canLogConfirmation, LogConfirmation())
+  :: ACTION(compactsLog && COUNT_REPLICAS(releasesEntry) >= QUORUM, baseIndex++)
+  :: ACTION(crashCount > 0, CutPower())
+  :: ACTION(missedFileCount + crashCount + diskLossCount + silenceCount > 0,
+         missedFileCount = 0; crashCount = 0; diskLossCount = 0; silenceCount = 0)
+  /* Every step advances an index or uses up a fault, so each run ends here. */
+  :: timeout -> check(ReplicasCatchUp, isConfirmed && COUNT_REPLICAS(isCaughtUp) == REPLICAS)
   od
 }
 
 proctype Host(byte r) {
   do
-  :: ACTION(canApplyBegin(r), ApplyBegin(r))
-  :: ACTION(canApplyEnd(r), ApplyEnd(r))
-  :: ACTION(canFlush(r), Flush(r))
-  :: ACTION(canCrash(r), Crash(r, false))
-  :: ACTION(canCrash(r), Crash(r, true))
-  :: ACTION(diskLossCount < maxDiskLosses, LoseDisk(r))
-  :: ACTION(canInstallSnapshot(r, 1), InstallSnapshot(r, 1))
-  :: ACTION(canInstallSnapshot(r, 2), InstallSnapshot(r, 2))
-  :: ACTION(canReplaceReplica(r, 1), ReplaceReplica(r, 1))
-  :: ACTION(canReplaceReplica(r, 2), ReplaceReplica(r, 2))
-  od
-}
-
-proctype File(byte r; byte f) {
-  do
-  :: ACTION(canStageFile(r, f), StageFile(r, f))
-  :: ACTION(canApplyBatch(r, f), ApplyBatch(r, f))
-  :: ACTION(canMistakeFile(r, f), MistakeFile(r, f))
-  :: ACTION(canFetchFile(r, f), FetchFile(r, f))
-  :: ACTION(canSkipFile(r, f), SkipFile(r, f))
-  :: ACTION(canRequestRebuild(r, f), RequestRebuild(r))
-  :: ACTION(canDeleteFile(r, f), DeleteFile(r, f))
+  :: ACTION(nextKind(r) == BATCH && mayHoldFile(r), IngestFile(r))
+  :: ACTION(canApplyWithoutFile(r), ApplyWithoutFile(r))
+  :: ACTION(nextKind(r) == REWIND, ApplyRewind(r))
+  :: ACTION(canApplyConfirmation(r), ApplyConfirmation(r))
+  :: ACTION(canReport(r), Report(r))
+  :: ACTION(canLogRewind(r), LogRewind(r))
+  :: ACTION(isLive(r) && self.pendingRows != 0, CompleteIngestions(r))
+  :: ACTION(isLive(r) && self.durableIndex < self.appliedIndex, Flush(r))
+  :: ACTION(canInstallSnapshot(r, (r + 1) % REPLICAS), InstallSnapshot(r, (r + 1) % REPLICAS))
+  :: ACTION(canInstallSnapshot(r, (r + 2) % REPLICAS), InstallSnapshot(r, (r + 2) % REPLICAS))
+  :: ACTION(crashCount > 0, Crash(r))
+  :: ACTION(diskLossCount > 0 && isGroupHealthy, LoseDisk(r))
+  :: ACTION(silenceCount > 0 && isGroupHealthy, FallSilent(r))
   od
 }
 
 init {
-  byte first, second;
   atomic {
     CONFIGURE;
     run Leader();
-    FOR_EACH(first, REPLICAS) {
-      /* One replica has yet to learn of the copy. */
-      setState(first, true, (first == 0 -> 0 : BEGIN_INDEX), 0);
-      run Host(first);
-      FOR_EACH(second, fileCount) { run File(first, second) }
-    }
+    FOR_EACH(each, REPLICAS) { run Host(each) }
+    each = 0
   }
 }

@@ -62,6 +62,10 @@ final class Applier {
         return machine == null ? 0 : machine.getRowByteCount();
     }
 
+    long getCompleteIndex() {
+        return machine == null ? Long.MAX_VALUE : machine.getCompleteIndex();
+    }
+
     boolean hasState() {
         return hasState;
     }

@@ -178,7 +178,7 @@ final class Follower {
         boolean behind = group.applier.isBehind();
         RaftProgress.Builder progress = RaftProgress.newBuilder()
                 .setAppliedIndex(group.applier.getAppliedIndex())
-                .setFlushedIndex(group.retention.getFlushedIndex())
+                .setFlushedIndex(group.retention.getCountedIndex())
                 .setLacksState(!group.applier.hasState())
                 .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
                 .setOutOfSpace(host.checkOutOfSpace())

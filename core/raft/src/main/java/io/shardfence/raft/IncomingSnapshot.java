@@ -199,7 +199,7 @@ final class IncomingSnapshot {
             if (table.hasFile()) {
                 compressionRatio = (double) table.getFile().getByteCount()
                         / Math.max(table.getRowByteCount(), table.getFile().getByteCount());
-                fetch = host.transfers.fetchTable(table.getFile(), null, List.of(record.getSource()), this);
+                fetch = host.transfers.fetchTable(table.getFile(), List.of(record.getSource()), this);
                 fetch.setUrgent();
             }
         }

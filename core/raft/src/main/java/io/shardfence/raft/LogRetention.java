@@ -20,6 +20,11 @@ final class LogRetention {
         return flushedIndex;
     }
 
+    /** Returns the flushed index as far as it counts toward discarding entries. */
+    long getCountedIndex() {
+        return Math.min(flushedIndex, group.applier.getCompleteIndex());
+    }
+
     RaftRetention getNeeds() {
         return needs;
     }
@@ -36,10 +41,6 @@ final class LogRetention {
         };
     }
 
-    long getQuorumFlushedIndex() {
-        return needs.getQuorumIndex();
-    }
-
     void setNeeds(RaftRetention newNeeds) {
         needs = newNeeds;
         compactLog();
@@ -50,7 +51,7 @@ final class LogRetention {
         long allIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndex));
         long liveIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndexIfLive));
         long quorumIndex =
-                leader.getQuorumValue(group.applier.hasState() ? flushedIndex : 0, Replicator::getDurableStateIndex);
+                leader.getQuorumValue(group.applier.hasState() ? getCountedIndex() : 0, Replicator::getDurableStateIndex);
         if (allIndex != needs.getAllIndex()
                 || liveIndex != needs.getLiveIndex()
                 || quorumIndex != needs.getQuorumIndex()) {

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.MemberHealth;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
@@ -200,12 +201,20 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getIncarnation(int node) {
+        return state.incarnations.get(node);
+    }
+
+    @Override
+    public List<MemberHealth> describeMembers() {
+        return leaderRole == null ? List.of() : leaderRole.probes.describeMembers().getMembersList();
+    }
+
+    @Override
     public boolean areAllVotersUsable() {
         return isLeader()
-                && leaderRole != null
-                && leaderRole.probes.describeMembers().getMembersList().stream()
-                        .allMatch(
-                                member -> !member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE);
+                && describeMembers().stream()
+                        .allMatch(member -> !member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE);
     }
 
     @Override
@@ -236,16 +245,6 @@ final class RaftGroup implements Replica {
     @Override
     public long getDurableAppliedIndex() {
         return retention.getFlushedIndex();
-    }
-
-    @Override
-    public long getQuorumFlushedIndex() {
-        return retention.getQuorumFlushedIndex();
-    }
-
-    @Override
-    public long getRetainedIndex() {
-        return log.getBaseIndex();
     }
 
     @Override

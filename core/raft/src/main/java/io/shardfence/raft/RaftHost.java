@@ -170,11 +170,6 @@ public final class RaftHost {
                 .toList();
     }
 
-    /** Returns whether every replica has applied what it recovered, so that its disk is a complete copy again. */
-    public boolean hasAppliedRecoveredLogs() {
-        return host.groups.values().stream().allMatch(group -> group.recovery.hasAppliedRecoveredLog());
-    }
-
     /** Describes the replicas that need a snapshot. Until it is complete, each counts as an empty disk. */
     public List<RebuildStatus> describeRebuilds() {
         return host.groups.values().stream()

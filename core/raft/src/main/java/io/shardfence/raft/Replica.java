@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.MemberHealth;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,12 @@ public interface Replica {
     /** Returns whether {@code node} is this node, or a member that the failure detector does not suspect. */
     boolean isAlive(int node);
 
+    /** Returns the highest known incarnation of {@code node}. It grows with each start of that node. */
+    long getIncarnation(int node);
+
+    /** Describes every member from its recent traffic, or none if this replica does not lead. */
+    List<MemberHealth> describeMembers();
+
     /** Returns whether this replica leads, and every voter is live, caught up and has its state and free disk space. */
     boolean areAllVotersUsable();
 
@@ -83,20 +90,7 @@ public interface Replica {
     /** Returns the index up to which the applied entries survive a crash without a replay. */
     long getDurableAppliedIndex();
 
-    /** Returns an index up to which a quorum of the voters has applied and flushed, as last told by a leader, or 0. */
-    long getQuorumFlushedIndex();
-
-    /**
-     * Returns the index up to which this replica no longer keeps entries, or anything that they name, for any member. It
-     * is the lowest durable applied index of the members, unless the disk budget has raised it, which it does only as far
-     * as a quorum has flushed. It is never above {@link #getDurableAppliedIndex}, and may be lower after a restart.
-     */
-    long getRetainedIndex();
-
-    /**
-     * Makes {@link #getDurableAppliedIndex} reach the present applied index within about a second. {@link
-     * #getRetainedIndex} follows when the other members have called this too.
-     */
+    /** Makes {@link #getDurableAppliedIndex} reach the present applied index within about a second. */
     void requestStateFlush();
 
     /** Receives the result of {@link #confirmRead}. */

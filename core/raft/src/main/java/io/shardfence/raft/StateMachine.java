@@ -35,6 +35,14 @@ public interface StateMachine {
     }
 
     /**
+     * Returns the index up to which the state lacks no data that an entry names. Later entries do not count as flushed here, so
+     * no complete replica falls behind the log and is replaced by this one's snapshot.
+     */
+    default long getCompleteIndex() {
+        return Long.MAX_VALUE;
+    }
+
+    /**
      * Reports a change of {@link Replica#isLeader}, {@link Replica#getLeader} or {@link Replica#isTransferring}. A loss
      * of leadership is always reported before a later gain. After a loss, unapplied proposals may or may not commit.
      */

@@ -58,13 +58,13 @@ class ApplyingTest {
         cluster.getReplica(2).requestStateFlush();
         cluster.scheduler.runFor(1_500);
         assertThat(cluster.getReplica(2).getDurableAppliedIndex()).isEqualTo(index);
-        assertThat(cluster.getReplica(2).getRetainedIndex()).isEqualTo(index - 5);
+        assertThat(cluster.getReplica(2).log.getBaseIndex()).isEqualTo(index - 5);
 
         cluster.getMachine(3).prepared = true;
         cluster.getReplica(3).resumeApplying();
         cluster.getReplica(3).requestStateFlush();
         cluster.scheduler.runFor(1_500);
 
-        assertThat(cluster.getReplica(2).getRetainedIndex()).isEqualTo(index);
+        assertThat(cluster.getReplica(2).log.getBaseIndex()).isEqualTo(index);
     }
 }

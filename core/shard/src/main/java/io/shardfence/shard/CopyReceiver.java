@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
@@ -43,7 +44,7 @@ final class CopyReceiver implements StagingQueue.Listener {
         this.state = state;
         this.replica = replica;
         this.proposals = proposals;
-        staging = new StagingQueue(server, state, replica, tables, this);
+        staging = new StagingQueue(server, state, replica, proposals, tables, this);
     }
 
     static void sendReply(ServerContext server, int peer, CopyRequest request, CopyReply.Builder reply) {
@@ -57,6 +58,10 @@ final class CopyReceiver implements StagingQueue.Listener {
 
     void onTableReply(int peer, TableReply reply) {
         staging.onTableReply(peer, reply);
+    }
+
+    void onStagingReport(int peer, StagingReport report) {
+        staging.onReport(peer, report);
     }
 
     /** Reconsiders the waiting requests, after a directive or a change of leadership. */
@@ -76,7 +81,7 @@ final class CopyReceiver implements StagingQueue.Listener {
         while (!early.isEmpty() && nowMs - early.element().timeMs() >= MAX_EARLY_WAIT_MS) {
             onRefused(endWait(early.remove()));
         }
-        staging.advanceQueue();
+        staging.onTick(nowMs);
         if (nowMs >= pendingReplyTimeMs && !paced.isEmpty()) {
             pendingReplyTimeMs = nowMs + PENDING_REPLY_INTERVAL_MS;
             paced.forEach(arrival -> onPending(arrival, false));
@@ -104,7 +109,7 @@ final class CopyReceiver implements StagingQueue.Listener {
 
     @Override
     public void onRefused(Arrival arrival) {
-        answerRequest(arrival, CopyReply.newBuilder().setDiskFull(lacksSpace()));
+        answerRequest(arrival, CopyReply.newBuilder().setDiskFull(lacksSpace()).setAwaitsMember(staging.awaitsMember()));
     }
 
     @Override
@@ -143,6 +148,7 @@ final class CopyReceiver implements StagingQueue.Listener {
 
     private boolean acceptsRequest(CopyRequest request) {
         return request.hasPrepare()
+                || request.getBatch().getFrom().getAwaitsConfirmation()
                 || (request.hasBatch()
                         && replica.getUnappliedByteCount() < MAX_UNAPPLIED_BYTES
                         && !server.store().isCongested()

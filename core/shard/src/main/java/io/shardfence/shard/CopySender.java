@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Streams one copy from the donor's leader. It remembers nothing that the recipient's cursor cannot restore. */
 final class CopySender {
     private static final long REFUSAL_BACKOFF_MS = 10;
+    private static final long ABSENT_MEMBER_BACKOFF_MS = 100;
     private static final long DISK_FULL_BACKOFF_MS = 1_000;
     /** A copy that has caught up collects changes for this long, instead of doubling the entries of every write. */
     private static final long TAIL_INTERVAL_MS = 50;
@@ -59,6 +60,24 @@ final class CopySender {
     private long prepareSentMoveId;
     private long retryTimeMs = Long.MIN_VALUE;
     private long tailTimeMs = Long.MIN_VALUE;
+
+    /** What the sender does next. It follows from the replicated copy, the cursor and the unanswered requests. */
+    private enum State {
+        /** The copy has no move, or its move has committed. */
+        INACTIVE,
+        /** The recipient's cursor is unknown, or the recipient refuses table files for now. */
+        PROBING,
+        SCANNING_ROWS,
+        SCANNING_TABLES,
+        REQUESTING_CONFIRMATION,
+        AWAITING_CONFIRMATION,
+        /** Other copies of the job are still scanning. */
+        CATCH_UP_DEFERRED,
+        CATCHING_UP,
+        /** Users wait, so the last batches wait for neither the scheduler nor the throttle. */
+        FROZEN,
+        PREPARE_SENT
+    }
 
     CopySender(ServerContext server, ShardState state, Copy copy, Runnable onReportChange) {
         this.server = server;
@@ -137,25 +156,18 @@ final class CopySender {
         if (!canSend()) {
             return;
         }
-        if (probeNeeded || (sendsChanges() && !copy.isFrozen() && !isCaughtUp() && source.isComplete(cursor))) {
-            if (requests.isEmpty()) {
-                sendRequest(CopyRequest.newBuilder(), false, () -> {});
-            }
-        } else if (copy.isFrozen() && !source.needsTable(cursor)) {
-            // Users wait on a frozen chunk, so its last batches wait for neither the scheduler nor the throttle.
-            if (prepareSentMoveId != copy.getMoveId() && !isScanningTables()) {
-                buildBatch();
-            }
-        } else if (hasBatchDue() && isUrgent() && cursor.getScanComplete()) {
-            buildBatch();
-        } else if (hasBatchDue()) {
-            server.copyScheduler().enqueue(this, source.needsTable(cursor));
+        switch (getState()) {
+            case PROBING -> sendProbe();
+            case SCANNING_ROWS, SCANNING_TABLES -> requestTurn();
+            case REQUESTING_CONFIRMATION, FROZEN -> buildBatch();
+            case CATCHING_UP -> advanceCatchUp();
+            case INACTIVE, AWAITING_CONFIRMATION, CATCH_UP_DEFERRED, PREPARE_SENT -> {}
         }
     }
 
     /** Takes the turn that {@link CopyScheduler} grants. */
     void takeTurn() {
-        if (canSend() && !probeNeeded && hasBatchDue()) {
+        if (canSend() && hasBatchDue()) {
             buildBatch();
         }
     }
@@ -164,9 +176,7 @@ final class CopySender {
         if (!requests.anyMatch(sent -> sent.request().getRequestId() == reply.getRequestId())) {
             return;
         }
-        recipientWait = reply.getDiskFull()
-                ? CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_DISK_FULL
-                : CopyWaitReason.COPY_WAIT_REASON_NONE;
+        recipientWait = getRecipientWait(reply);
         if (reply.getPending()) {
             requests.onPendingReply();
             return;
@@ -193,6 +203,57 @@ final class CopySender {
     void close() {
         discardInFlight();
         source.setCachingChanges(false);
+    }
+
+    private State getState() {
+        if (!isActive()) {
+            return State.INACTIVE;
+        } else if (probeNeeded) {
+            return State.PROBING;
+        } else if (source.needsTable(cursor)) {
+            return State.SCANNING_TABLES;
+        } else if (cursor.getAwaitsConfirmation()) {
+            return State.REQUESTING_CONFIRMATION;
+        } else if (isScanningTables()) {
+            return State.AWAITING_CONFIRMATION;
+        } else if (copy.isFrozen()) {
+            return prepareSentMoveId == copy.getMoveId() ? State.PREPARE_SENT : State.FROZEN;
+        } else if (!cursor.getScanComplete()) {
+            return State.SCANNING_ROWS;
+        }
+        return sendsChanges() ? State.CATCHING_UP : State.CATCH_UP_DEFERRED;
+    }
+
+    private void sendProbe() {
+        if (requests.isEmpty()) {
+            sendRequest(CopyRequest.newBuilder(), false, () -> {});
+        }
+    }
+
+    private void requestTurn() {
+        if (hasBatchDue()) {
+            server.copyScheduler().enqueue(this, source.needsTable(cursor));
+        }
+    }
+
+    private void advanceCatchUp() {
+        if (!isCaughtUp() && source.isComplete(cursor)) {
+            sendProbe();
+        } else if (isUrgent() && hasBatchDue()) {
+            buildBatch();
+        } else {
+            requestTurn();
+        }
+    }
+
+    /** Rows in the log reach an absent member later, so only table files and their confirmation wait for one. */
+    private CopyWaitReason getRecipientWait(CopyReply reply) {
+        if (reply.getDiskFull()) {
+            return CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_DISK_FULL;
+        }
+        return reply.getAwaitsMember() && (source.needsTable(reply.getCursor()) || reply.getCursor().getAwaitsConfirmation())
+                ? CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT
+                : CopyWaitReason.COPY_WAIT_REASON_NONE;
     }
 
     private boolean isActive() {
@@ -234,17 +295,22 @@ final class CopySender {
     }
 
     private boolean canSend() {
-        return isActive() && buildRelease == null && server.getNowMs() >= retryTimeMs && !requests.isFull();
+        return buildRelease == null && server.getNowMs() >= retryTimeMs && !requests.isFull();
     }
 
     private boolean hasBatchDue() {
-        boolean hasChangesDue = sendsChanges()
-                && !source.isComplete(cursor)
-                && !isScanningTables()
+        return switch (getState()) {
+            case SCANNING_ROWS, SCANNING_TABLES -> isThrottleOpen();
+            case CATCHING_UP -> hasChangesDue() && isThrottleOpen();
+            default -> false;
+        };
+    }
+
+    private boolean hasChangesDue() {
+        return !source.isComplete(cursor)
                 && (server.getNowMs() >= tailTimeMs
                         || writeCredit.isExhausted()
                         || source.estimateChangeBytes(cursor) >= server.rules().getMaxPageBytes());
-        return (!cursor.getScanComplete() || hasChangesDue) && isThrottleOpen();
     }
 
     private boolean isThrottleOpen() {
@@ -262,7 +328,7 @@ final class CopySender {
         long expectedBytes = cursor.getScanComplete() ? source.estimateChangeBytes(cursor) : copy.getByteCount();
         Runnable release = needsTable
                 ? scheduler.reserveTable(getRecipient())
-                : scheduler.reserveWindow(REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
+                : scheduler.reserveWindow(cursor.getAwaitsConfirmation() ? 0 : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
         buildRelease = release;
         long changeCount = copy.getChangeCount();
         source.buildBatch(cursor, maxBytes, batch -> {
@@ -338,9 +404,14 @@ final class CopySender {
 
     private void resumeAt(CopyReply reply, boolean probe) {
         discardInFlight();
-        probeNeeded = source.isBehind(reply.getCursor());
+        boolean awaitsMember = recipientWait == CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT;
+        // A table file costs too much to be built for a recipient that will refuse it.
+        probeNeeded = source.isBehind(reply.getCursor())
+                || awaitsMember
+                || (reply.getDiskFull() && source.needsTable(reply.getCursor()));
         if (probeNeeded || !probe) {
-            retryTimeMs = server.getNowMs() + (reply.getDiskFull() ? DISK_FULL_BACKOFF_MS : REFUSAL_BACKOFF_MS);
+            long backoffMs = awaitsMember ? ABSENT_MEMBER_BACKOFF_MS : REFUSAL_BACKOFF_MS;
+            retryTimeMs = server.getNowMs() + (reply.getDiskFull() ? DISK_FULL_BACKOFF_MS : backoffMs);
         }
         if (!probeNeeded) {
             cursor = reply.getCursor();

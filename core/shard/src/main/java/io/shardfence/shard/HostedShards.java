@@ -2,7 +2,7 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
-import io.shardfence.protocol.env.TableFiles;
+import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
@@ -97,8 +97,8 @@ final class HostedShards implements StateMachine.Factory {
             }
             setTargetMembers(info.getId());
         }
-        for (TableFiles.LabelledTable file : server.tableFiles().list()) {
-            if (!raftHost.hasGroup(file.label().group())) {
+        for (InheritedTable file : server.tableFiles().listInherited()) {
+            if (!raftHost.hasGroup(file.group())) {
                 server.tableFiles().delete(file.table().getId());
             }
         }

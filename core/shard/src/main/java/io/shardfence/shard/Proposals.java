@@ -38,6 +38,10 @@ final class Proposals {
         return context != null && context == unapplied.peek() ? unapplied.remove() : null;
     }
 
+    boolean hasUnappliedRequest(long copyId) {
+        return unapplied.stream().anyMatch(proposal -> proposal.entry().getCopy().getCopyId() == copyId);
+    }
+
     void abandonAll() {
         while (!unapplied.isEmpty()) {
             unapplied.remove().listener().onLeadershipLost();

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
@@ -26,7 +27,6 @@ import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
-import io.shardfence.protocol.wire.TableState;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
@@ -132,6 +132,7 @@ public final class ServerNode implements Endpoint {
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
             case TABLE_REQUEST -> onTableRequest(peer, message.getTableRequest());
             case TABLE_REPLY -> onTableReply(peer, message.getTableReply());
+            case STAGING_REPORT -> onStagingReport(peer, message.getStagingReport());
             case SCRUB -> onScrubMessage(peer, message.getScrub());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {
@@ -200,8 +201,6 @@ public final class ServerNode implements Endpoint {
         ShardReplica shard = shards.find(request.getShard());
         if (shard != null) {
             shard.onTableRequest(peer, request);
-        } else {
-            ReplicaTables.sendReply(server, peer, request, TableState.TABLE_STATE_ABSENT);
         }
     }
 
@@ -209,6 +208,13 @@ public final class ServerNode implements Endpoint {
         ShardReplica shard = shards.find(reply.getShard());
         if (shard != null) {
             shard.onTableReply(peer, reply);
+        }
+    }
+
+    private void onStagingReport(int peer, StagingReport report) {
+        ShardReplica shard = shards.find(report.getShard());
+        if (shard != null) {
+            shard.onStagingReport(peer, report);
         }
     }
 

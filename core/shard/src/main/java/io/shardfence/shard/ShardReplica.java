@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.StagingReport;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -19,7 +20,6 @@ import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.DirectiveActions;
-import io.shardfence.shard.state.RecipientActions;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.shard.state.WriteActions;
@@ -38,12 +38,12 @@ final class ShardReplica implements StateMachine {
     private final ShardState state;
     private final DirectiveActions directiveActions;
     private final WriteActions writeActions;
-    private final RecipientActions recipientActions;
     private final Proposals proposals;
     private final OperationHandler operations;
     private final OpenSnapshots snapshots;
     private final QueryHandler queries;
     private final ReplicaTables tables;
+    private final IncomingCopies incomingCopies;
     private final CopyReceiver receiver;
     private final CopySenders senders;
     private final Reporter reporter;
@@ -61,13 +61,13 @@ final class ShardReplica implements StateMachine {
         state = new ShardState(shard, store, server.rules(), server.env());
         directiveActions = new DirectiveActions(state);
         writeActions = new WriteActions(state);
-        recipientActions = new RecipientActions(state);
         proposals = new Proposals(replica);
         senders = new CopySenders(server, state, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
         queries = new QueryHandler(server, state, replica, snapshots);
         tables = new ReplicaTables(server, state, replica);
+        incomingCopies = new IncomingCopies(server, state, replica, tables);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
         reporter = new Reporter(server, state, replica, senders::find);
         scrubReader = new ScrubReader(server, state);
@@ -85,12 +85,10 @@ final class ShardReplica implements StateMachine {
                 markDamaged("its rows differ from those of a majority");
                 return false;
             }
-            MissingTable table = recipientActions.needsTable(entry.getCopy())
-                    ? new MissingTable(server, replica, tables, index, entry.getCopy())
-                    : null;
-            preparation = new EntryPreparation(entry, state, replica, table);
+            preparation = new EntryPreparation(entry, state, replica);
         }
-        return preparation.isReady();
+        ShardEntry next = preparation.getEntry();
+        return preparation.isReady() && (!next.hasCopy() || incomingCopies.prepareRequest(next.getCopy()));
     }
 
     @Override
@@ -104,7 +102,8 @@ final class ShardReplica implements StateMachine {
         boolean accepted = switch (entry.getActionCase()) {
             case DIRECTIVE -> directiveActions.applyDirective(entry.getDirective());
             case WRITES -> applyWrites(entry.getWrites(), listener);
-            case COPY -> recipientActions.applyRequest(entry.getCopy(), prepared.skipsTable());
+            case COPY -> incomingCopies.applyRequest(index, entry.getCopy());
+            case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
             case SCRUB_STEP -> {
                 scrubReader.beginStep(index, entry.getScrubStep());
                 yield true;
@@ -142,6 +141,11 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public long getCompleteIndex() {
+        return state.getCopies().getCompleteIndex();
+    }
+
+    @Override
     public void onLeadershipChange() {
         if (replica.isLeader()) {
             reporter.requestBroadcast();
@@ -158,7 +162,7 @@ final class ShardReplica implements StateMachine {
         queries.close();
         preparation = null;
         abortStoreReads();
-        tables.cancelFetches();
+        incomingCopies.close();
         onClose.run();
     }
 
@@ -204,9 +208,10 @@ final class ShardReplica implements StateMachine {
 
     void onTableReply(int peer, TableReply reply) {
         receiver.onTableReply(peer, reply);
-        if (preparation != null) {
-            preparation.onTableReply(peer, reply);
-        }
+    }
+
+    void onStagingReport(int peer, StagingReport report) {
+        receiver.onStagingReport(peer, report);
     }
 
     void onScrubMessage(int peer, ScrubMessage message) {
@@ -248,11 +253,8 @@ final class ShardReplica implements StateMachine {
         operations.expireWaiting(nowMs);
         receiver.onTick(nowMs);
         snapshots.closeIdle(nowMs);
-        tables.releaseTables();
+        incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
-        if (preparation != null) {
-            preparation.onTick();
-        }
         if (replica.isLeader()) {
             senders.advanceAll();
             retryDelayedWrites();

@@ -1,34 +1,44 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.StagedCopy;
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.CopyReceiver.Arrival;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardState;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that wait at a recipient's leader for their table files. A few are fetched at a time, oldest first. */
+/**
+ * The batches of table scans that wait at a recipient's leader: a file until the present members hold it, and a
+ * confirmation until they have reported. A few files are fetched at a time, oldest first, and none waits for a confirmation.
+ */
 final class StagingQueue {
     private static final int MAX_REQUEST_COUNT = 1_024;
-    private static final int MAX_STAGING_COUNT = 4;
+    private static final int MAX_STAGING_COUNT = 8;
     private static final long POLL_INTERVAL_MS = 200;
+    private static final long DISK_PROBE_INTERVAL_MS = 2_000;
 
     private final ServerContext server;
     private final ShardState state;
     private final Replica replica;
+    private final Proposals proposals;
     private final ReplicaTables tables;
     private final Listener listener;
+    private final StagingMembers members;
+    private final StagingReports reports;
     private final DeferredTask advanceTask;
     private final List<Queued> queue = new ArrayList<>();
-    private final Set<Integer> stragglers = new TreeSet<>();
-    private long pollTimeMs;
+    private long pollTimeMs = Long.MIN_VALUE;
+    private long diskProbeTimeMs = Long.MIN_VALUE;
 
     interface Listener {
         void onStaged(Arrival arrival);
@@ -38,13 +48,22 @@ final class StagingQueue {
         void onPending(Arrival arrival, boolean diskFull);
     }
 
-    StagingQueue(ServerContext server, ShardState state, Replica replica, ReplicaTables tables, Listener listener) {
+    StagingQueue(
+            ServerContext server,
+            ShardState state,
+            Replica replica,
+            Proposals proposals,
+            ReplicaTables tables,
+            Listener listener) {
         this.server = server;
         this.state = state;
         this.replica = replica;
+        this.proposals = proposals;
         this.tables = tables;
         this.listener = listener;
-        advanceTask = new DeferredTask(server.env().scheduler(), this::advanceQueue);
+        members = new StagingMembers(server, replica);
+        reports = new StagingReports(server, replica);
+        advanceTask = new DeferredTask(server.env().scheduler(), () -> advanceQueue(false));
     }
 
     /** Returns false if the queue is full. */
@@ -53,12 +72,44 @@ final class StagingQueue {
         return queue.size() < MAX_REQUEST_COUNT && queue.add(new Queued(arrival));
     }
 
+    /** Returns whether table scans are refused, because a member is expected back. */
+    boolean awaitsMember() {
+        return replica.isLeader() && members.updateStatus().awaitsMember();
+    }
+
     void onTableReply(int peer, TableReply reply) {
         for (Queued queued : queue) {
-            if (queued.staging != null) {
-                queued.staging.onReply(peer, reply);
+            if (queued.staging != null && queued.staging.recordReply(peer, reply)) {
                 advanceTask.request();
             }
+        }
+    }
+
+    /** The gap of a present member rewinds the copy. That of an absent one would only recur. */
+    void onReport(int peer, StagingReport report) {
+        reports.recordReport(peer, report);
+        advanceTask.request();
+        for (StagedCopy staged : report.getCopiesList()) {
+            Copy copy = state.getCopies().findById(staged.getCopyId());
+            if (staged.hasGap()
+                    && copy != null
+                    && copy.isCurrent(staged)
+                    && replica.isLeader()
+                    && members.updateStatus().presentNodes().contains(peer)) {
+                proposals.proposeEntry(ShardEntry.newBuilder().setRewind(staged), Proposals.Listener.NONE);
+            }
+        }
+    }
+
+    void onTick(long nowMs) {
+        if (nowMs >= pollTimeMs) {
+            pollTimeMs = nowMs + POLL_INTERVAL_MS;
+            advanceQueue(true);
+        }
+        if (!queue.isEmpty() && nowMs - Math.max(diskProbeTimeMs, queue.get(0).arrival.timeMs()) >= DISK_PROBE_INTERVAL_MS) {
+            // Only a log write reveals that a member's disk hangs, and an idle shard has none.
+            diskProbeTimeMs = nowMs;
+            proposals.proposeEntry(ShardEntry.newBuilder().setCopy(CopyRequest.getDefaultInstance()), Proposals.Listener.NONE);
         }
     }
 
@@ -67,52 +118,62 @@ final class StagingQueue {
         queue.clear();
     }
 
-    void advanceQueue() {
-        if (queue.isEmpty()) {
+    /** With {@code polls}, the messages that may have been lost are repeated. */
+    private void advanceQueue(boolean polls) {
+        if (!replica.isLeader()) {
             return;
         }
-        boolean polls = server.getNowMs() >= pollTimeMs;
-        if (polls) {
-            pollTimeMs = server.getNowMs() + POLL_INTERVAL_MS;
+        StagingMembers.Status status = members.updateStatus();
+        if (status.awaitsMember()) {
+            refuseAll();
         }
-        boolean diskFull = queue.stream().anyMatch(queued -> queued.staging != null && queued.staging.lacksSpace());
-        // One entry for each file in progress. A copy's batches enter the log in order.
-        List<Long> stagingCopyIds = new ArrayList<>();
+        List<Integer> nodes = status.presentNodes();
+        boolean diskFull = queue.stream().anyMatch(queued -> queued.staging != null && queued.staging.lacksSpaceOn(nodes));
+        // A copy's batches enter the log in order.
+        var waitingCopyIds = new LongLinkedOpenHashSet();
+        int stagingCount = 0;
         for (Iterator<Queued> iterator = queue.iterator(); iterator.hasNext(); ) {
             Queued queued = iterator.next();
-            CopyRequest request = queued.arrival.request();
-            Copy copy = state.getCopies().findById(request.getCopyId());
-            if (copy == null || copy.hasScannedPast(request.getBatch().getFrom()) || queued.hasFailed()) {
+            CopyBatch batch = queued.arrival.request().getBatch();
+            Copy copy = state.getCopies().findById(queued.arrival.request().getCopyId());
+            if (copy == null || copy.hasScannedPast(batch.getFrom()) || queued.hasFailed() || (!waitingCopyIds.contains(copy.getId()) && lacksPredecessor(copy, batch))) {
                 iterator.remove();
                 listener.onRefused(queued.arrival);
-            } else if (stagingCopyIds.size() < MAX_STAGING_COUNT
-                    && advanceStaging(queued, polls)
-                    && !stagingCopyIds.contains(copy.getId())) {
+                continue;
+            }
+            boolean isReady = batch.hasTable()
+                    ? stagingCount < MAX_STAGING_COUNT && advanceStaging(queued, nodes, polls)
+                    : !batch.getFrom().getAwaitsConfirmation()
+                            || (batch.getFrom().equals(copy.getCursor()) && reports.canConfirm(copy, nodes));
+            if (isReady && !waitingCopyIds.contains(copy.getId())) {
                 iterator.remove();
                 listener.onStaged(queued.arrival);
             } else {
-                stagingCopyIds.add(copy.getId());
-                if (polls) {
-                    listener.onPending(queued.arrival, diskFull);
-                }
+                waitingCopyIds.add(copy.getId());
+                stagingCount += batch.hasTable() ? 1 : 0;
             }
+        }
+        if (polls) {
+            queue.forEach(queued -> listener.onPending(queued.arrival, diskFull));
         }
     }
 
-    /** Returns whether the request's file, if it has one, is where it must be. */
-    private boolean advanceStaging(Queued queued, boolean polls) {
-        CopyRequest request = queued.arrival.request();
-        if (!request.getBatch().hasTable()) {
-            return true;
-        }
+    /** Returns whether an earlier batch was lost or overtaken, provided that none is queued. */
+    private boolean lacksPredecessor(Copy copy, CopyBatch batch) {
+        return !batch.getFrom().equals(copy.getCursor()) && !proposals.hasUnappliedRequest(copy.getId());
+    }
+
+    /** Returns whether all {@code nodes} hold the request's file. */
+    private boolean advanceStaging(Queued queued, List<Integer> nodes, boolean polls) {
         boolean starts = queued.staging == null;
         if (queued.staging == null) {
-            queued.staging = new TableStaging(server, replica, tables, stragglers, queued.arrival.peer(), request);
+            queued.staging = new TableStaging(
+                    server, tables, replica.getAppliedIndex(), queued.arrival.peer(), queued.arrival.request());
         }
         if (starts || polls) {
-            queued.staging.requestFetches(advanceTask::request);
+            queued.staging.requestFetches(nodes, advanceTask::request);
         }
-        return queued.staging.isReady();
+        return queued.staging.isHeldBy(nodes);
     }
 
     private static final class Queued {

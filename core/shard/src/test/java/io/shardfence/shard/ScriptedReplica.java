@@ -1,5 +1,9 @@
 package io.shardfence.shard;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.MemberHealth;
 import com.google.protobuf.ByteString;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
@@ -14,7 +18,10 @@ final class ScriptedReplica implements Replica {
     boolean leading = true;
     List<Integer> voters = List.of(1);
     long durableAppliedIndex;
-    long retainedIndex;
+    /** The members that are not usable. */
+    final Map<Integer, ReplicaState> memberStates = new HashMap<>();
+
+    final Map<Integer, Long> incarnations = new HashMap<>();
     boolean rebuildRequested;
     private long appliedIndex;
 
@@ -129,13 +136,19 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
-    public long getQuorumFlushedIndex() {
-        return retainedIndex;
+    public long getIncarnation(int node) {
+        return incarnations.getOrDefault(node, 0L);
     }
 
     @Override
-    public long getRetainedIndex() {
-        return retainedIndex;
+    public List<MemberHealth> describeMembers() {
+        return voters.stream()
+                .map(node -> MemberHealth.newBuilder()
+                        .setNode(node)
+                        .setVoter(true)
+                        .setState(memberStates.getOrDefault(node, ReplicaState.REPLICA_STATE_USABLE))
+                        .build())
+                .toList();
     }
 
     @Override

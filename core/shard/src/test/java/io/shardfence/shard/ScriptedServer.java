@@ -64,6 +64,13 @@ final class ScriptedServer {
                         List.of(pending.getId()), context.replies().getClock().advanceTime());
     }
 
+    /** Removes and returns the messages that match {@code filter}, without waiting. */
+    List<Envelope> drainMessages(Predicate<Envelope> filter) {
+        List<Envelope> matching = messages.stream().filter(filter).toList();
+        messages.removeIf(filter);
+        return matching;
+    }
+
     /** Waits for a message that matches {@code filter}, and removes and returns the oldest one. */
     Envelope takeMessage(Predicate<Envelope> filter) {
         scheduler.waitUntil(() -> messages.stream().anyMatch(filter), TIMEOUT_MS);

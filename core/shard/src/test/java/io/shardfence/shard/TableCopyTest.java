@@ -1,5 +1,8 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.StagingReport;
+import io.shardfence.protocol.wire.StagedCopy;
 import static io.shardfence.shard.ScriptedServer.PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,19 +17,21 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TableReply;
-import io.shardfence.protocol.wire.TableRequest;
+import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.TableState;
-import io.shardfence.shard.state.Copy;
+import io.shardfence.shard.state.ShardRules;
 import io.shardfence.shard.state.ScriptedShard;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a replica of a recipient does with the table file of a copy. It and {@code PEER} are the voters. */
+/** What a replica of a recipient does with the table file of a copy. It leads, and {@code PEER} and {@code THIRD} follow. */
 class TableCopyTest {
     private static final int CHUNK_COUNT = 4;
     private static final long COPY_ID = 1;
+    private static final int THIRD = PEER + 1;
+    private static final TableFile ABSENT_TABLE = TableFile.newBuilder().setId(7).setByteCount(1).build();
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedReplica replica = new ScriptedReplica();
@@ -35,168 +40,213 @@ class TableCopyTest {
 
     @BeforeEach
     void beginCopy() {
-        replica.voters = List.of(1, PEER);
+        replica.voters = List.of(1, PEER, THIRD);
         server.scheduler.repeat(20, () -> {
             shard.onTick(server.scheduler.getNowMs());
+            server.drainMessages(Envelope::hasStagingReport).forEach(message -> shard.onStagingReport(1, message.getStagingReport()));
             replica.commitProposals(shard);
         });
         applyDirective(true);
     }
 
     @Test
-    void logNamesAFileOnlyOnceAQuorumHoldsIt() {
-        CopyRequest request = createRequest(exportTable());
-        shard.onCopyRequest(PEER, request);
-        TableRequest staging = server.takeMessage(Envelope::hasTableRequest).getTableRequest();
-        server.scheduler.runFor(10_000);
-        assertThat(getCopy().getCursor().getScanComplete()).isFalse();
-        assertThat(server.takeMessage(Envelope::hasCopyReply).getCopyReply().getPending())
-                .isTrue();
+    void logNamesAFileOnlyOnceEveryPresentMemberHoldsIt() {
+        TableFile table = exportTable();
+        shard.onCopyRequest(1, createRequest(table));
+        replyForTable(PEER, table, TableState.TABLE_STATE_HELD);
+        server.scheduler.runFor(60_000);
+        assertThat(getCursor().getAwaitsConfirmation()).isFalse();
 
-        answerRequest(staging, TableState.TABLE_STATE_HELD);
+        replyForTable(THIRD, table, TableState.TABLE_STATE_HELD);
 
-        server.takeMessage(message -> message.getCopyReply().getAccepted());
-        assertThat(getCopy().getCursor().getScanComplete()).isTrue();
+        assertThat(getCursor().getAwaitsConfirmation()).isTrue();
     }
 
     @Test
     void donorLearnsThatAReplicaHasNoSpace() {
-        shard.onCopyRequest(PEER, createRequest(exportTable()));
+        TableFile table = exportTable();
+        shard.onCopyRequest(1, createRequest(table));
 
-        answerRequest(server.takeMessage(Envelope::hasTableRequest).getTableRequest(), TableState.TABLE_STATE_NO_SPACE);
+        replyForTable(PEER, table, TableState.TABLE_STATE_NO_SPACE);
 
-        assertThat(server.takeMessage(message -> message.getCopyReply().getDiskFull())
-                        .getCopyReply()
-                        .getPending())
-                .isTrue();
+        assertThat(server.takeMessage(message -> message.getCopyReply().getDiskFull()).getCopyReply().getPending()).isTrue();
     }
 
     @Test
-    void ingestedFileStaysUntilEveryMemberHasFlushedItsEntry() {
-        TableFile table = ingestTable();
-        replica.durableAppliedIndex = replica.getAppliedIndex();
-        server.scheduler.runFor(10_000);
-        assertThat(server.store.getTableFiles().has(table.getId())).isTrue();
+    void fileThatTheDonorCannotSupplyIsRefused() {
+        shard.onCopyRequest(PEER, createRequest(ABSENT_TABLE));
+        server.scheduler.runFor(30_000);
 
-        replica.retainedIndex = replica.getAppliedIndex();
-        server.scheduler.runFor(100);
+        CopyReply reply = server.takeMessage(message -> message.getCopyReply().hasCursor()).getCopyReply();
 
-        assertThat(server.store.getTableFiles().list()).isEmpty();
+        assertThat(reply.getAccepted()).isFalse();
+        assertThat(reply.getCursor()).isEqualTo(CopyCursor.getDefaultInstance());
     }
 
     @Test
-    void fileOfADroppedCopyStaysOnlyUntilThisReplicaNeedsNoReplay() {
-        TableFile table = ingestTable();
-        applyDirective(false);
-        server.scheduler.runFor(10_000);
-        assertThat(server.store.getTableFiles().has(table.getId())).isTrue();
+    void ingestedFileIsDeletedAlthoughNoMemberHasFlushed() {
+        ingestTable();
 
-        replica.durableAppliedIndex = replica.getAppliedIndex();
-        server.scheduler.runFor(100);
-
-        assertThat(server.store.getTableFiles().list()).isEmpty();
-        shard.onTableRequest(
-                PEER,
-                TableRequest.newBuilder().setCopyId(COPY_ID).setTable(table).build());
-        assertThat(server.takeMessage(Envelope::hasTableReply).getTableReply().getState())
-                .isEqualTo(TableState.TABLE_STATE_DROPPED);
+        assertThat(server.store.getTableFiles().listIds()).isEmpty();
     }
 
     @Test
-    void missingFileIsSkippedOnlyIfItsCopyWasDropped() {
-        TableRequest question = logMissingTable();
-        answerRequest(question, TableState.TABLE_STATE_ABSENT);
-        server.scheduler.runFor(10_000);
-        assertThat(replica.proposals).hasSize(1);
-        assertThat(replica.rebuildRequested).isFalse();
+    void confirmationNeedsTheReportOfEveryPresentMemberAndNoFlush() {
+        ingestTable();
+        shard.onCopyRequest(PEER, createConfirmation());
+        reportCopy(PEER, describeCopy());
+        assertThat(getCursor().getScanComplete()).isFalse();
 
-        answerRequest(question, TableState.TABLE_STATE_DROPPED);
-        server.scheduler.runFor(100);
+        reportCopy(THIRD, describeCopy());
 
-        assertThat(replica.proposals).isEmpty();
+        assertThat(getCursor().getScanComplete()).isTrue();
     }
 
     @Test
-    void replicaRebuildsIfAPeerIsPastTheFileAndNoneHoldsIt() {
-        answerRequest(logMissingTable(), TableState.TABLE_STATE_GONE);
+    void confirmationThatOvertakesTheLastFileIsRefused() {
+        CopyRequest.Builder request = createConfirmation().toBuilder();
+        request.getBatchBuilder().setFrom(createRequest(ABSENT_TABLE).getBatch().getTo()).getToBuilder().setUsesTables(true);
 
-        server.scheduler.waitUntil(() -> replica.rebuildRequested, 10_000);
+        shard.onCopyRequest(PEER, request.build());
 
-        assertThat(replica.proposals).hasSize(1);
+        assertThat(server.takeMessage(message -> message.getCopyReply().hasCursor()).getCopyReply().getAccepted()).isFalse();
     }
 
     @Test
-    void voterKeepsItsStateWhileAMemberThatMayHoldTheFileIsSilent() {
-        replica.voters = List.of(1, PEER, PEER + 1);
-        answerRequest(logMissingTable(), TableState.TABLE_STATE_GONE);
+    void restartVoidsAReport() {
+        ingestTable();
+        shard.onCopyRequest(PEER, createConfirmation());
+        reportCopy(PEER, describeCopy());
+
+        replica.incarnations.put(PEER, 1L);
+        reportCopy(THIRD, describeCopy());
+
+        assertThat(getCursor().getScanComplete()).isFalse();
+    }
+
+    @Test
+    void reportThatIsNotRepeatedExpires() {
+        ingestTable();
+        shard.onCopyRequest(PEER, createConfirmation());
+        reportCopy(PEER, describeCopy());
+
+        server.scheduler.runFor(2_000);
+        reportCopy(THIRD, describeCopy());
+
+        assertThat(getCursor().getScanComplete()).isFalse();
+    }
+
+    @Test
+    void quorumConfirmsOnlyAfterTheGracePeriodOfAnAbsentMember() {
+        ingestTable();
+        replica.memberStates.put(THIRD, ReplicaState.REPLICA_STATE_UNREACHABLE);
+        assertThat(tryToConfirm(PEER)).isFalse();
+        server.takeMessage(message -> message.getCopyReply().getAwaitsMember());
+
+        server.scheduler.runFor(ShardRules.DEFAULT.getAbsentMemberGraceMs());
+
+        assertThat(tryToConfirm(PEER)).isTrue();
+    }
+
+    @Test
+    void minorityNeverConfirms() {
+        ingestTable();
+        replica.memberStates.put(PEER, ReplicaState.REPLICA_STATE_DISK_HUNG);
+        replica.memberStates.put(THIRD, ReplicaState.REPLICA_STATE_UNREACHABLE);
 
         server.scheduler.runFor(60_000);
 
+        assertThat(tryToConfirm()).isFalse();
+    }
+
+    @Test
+    void copyWaitsForAMemberThatIsBeingRebuilt() {
+        ingestTable();
+        replica.memberStates.put(THIRD, ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT);
+
+        server.scheduler.runFor(60_000);
+
+        assertThat(tryToConfirm(PEER)).isFalse();
+    }
+
+    @Test
+    void replicaAppliesAnEntryWithoutItsFileAndRewindsTheCopy() {
+        logRequest(createRequest(ABSENT_TABLE));
+
+        server.scheduler.waitUntil(() -> getCursor().getRewindIndex() > 0, 10_000);
+
+        assertThat(getCursor().getAwaitsConfirmation()).isFalse();
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
         assertThat(replica.rebuildRequested).isFalse();
     }
 
     @Test
-    void holderThatHasLeftTheGroupDoesNotPreventARebuild() {
-        TableRequest question = logMissingTable();
-        shard.onTableReply(PEER + 1, createReply(question, TableState.TABLE_STATE_HELD));
+    void rewoundCopyIsConfirmedOnlyOnceTheRewindIsFlushed() {
+        logRequest(createRequest(ABSENT_TABLE));
+        server.scheduler.waitUntil(() -> getCursor().getRewindIndex() > 0, 10_000);
+        ingestTable();
+        assertThat(tryToConfirm(PEER, THIRD)).isFalse();
 
-        answerRequest(question, TableState.TABLE_STATE_GONE);
+        replica.durableAppliedIndex = getCursor().getRewindIndex();
 
-        server.scheduler.waitUntil(() -> replica.rebuildRequested, 60_000);
+        server.scheduler.waitUntil(() -> getCursor().getScanComplete(), 10_000);
     }
 
     @Test
-    void holderThatCannotSupplyTheFileDoesNotPreventARebuild() {
-        replica.voters = List.of(1, PEER, PEER + 1);
-        TableRequest question = logMissingTable();
+    void gapOfADroppedCopyCostsNoRebuild() {
+        replica.leading = false;
+        logRequest(createRequest(ABSENT_TABLE));
+        assertThat(shard.getCompleteIndex()).isLessThan(replica.getAppliedIndex());
 
-        server.scheduler.repeat(100, () -> {
-            shard.onTableReply(PEER + 1, createReply(question, TableState.TABLE_STATE_HELD));
-            answerRequest(question, TableState.TABLE_STATE_GONE);
-        });
+        replica.leading = true;
+        applyDirective(false);
 
-        server.scheduler.waitUntil(() -> replica.rebuildRequested, 60_000);
-    }
-
-    @Test
-    void voterRebuildsBesideASilentMemberOnceAQuorumHasFlushedTheEntry() {
-        replica.voters = List.of(1, PEER, PEER + 1);
-
-        answerRequest(logMissingTable(), TableState.TABLE_STATE_SUPERSEDED);
-
-        server.scheduler.waitUntil(() -> replica.rebuildRequested, 10_000);
-    }
-
-    @Test
-    void replicaThatHadNoSpaceForTheFileRebuildsOnceItIsGone() {
-        TableRequest question = logMissingTable(Long.MAX_VALUE / 2);
-        answerRequest(question, TableState.TABLE_STATE_HELD);
-        server.scheduler.runFor(5_000);
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
         assertThat(replica.rebuildRequested).isFalse();
-
-        answerRequest(question, TableState.TABLE_STATE_GONE);
-
-        server.scheduler.waitUntil(() -> replica.rebuildRequested, 10_000);
     }
 
-    private TableRequest logMissingTable() {
-        return logMissingTable(1);
+    @Test
+    void replicaWithAGapTakesASnapshotInsteadOfApplyingTheConfirmation() {
+        replica.leading = false;
+        logRequest(createRequest(ABSENT_TABLE));
+
+        logRequest(createConfirmation());
+
+        assertThat(replica.rebuildRequested).isTrue();
+        assertThat(getCursor().getScanComplete()).isFalse();
     }
 
-    private TableRequest logMissingTable(long byteCount) {
-        TableFile table =
-                TableFile.newBuilder().setId(7).setByteCount(byteCount).build();
-        replica.propose(
-                ShardEntry.newBuilder().setCopy(createRequest(table)).build().toByteString(), null);
-        return server.takeMessage(Envelope::hasTableRequest).getTableRequest();
+    @Test
+    void lastBatchOfFormat3CountsAsTheConfirmation() {
+        CopyRequest.Builder request = createRequest(ABSENT_TABLE).toBuilder();
+        request.getBatchBuilder().getToBuilder().clearAwaitsConfirmation().setScanComplete(true);
+
+        logRequest(request.build());
+
+        assertThat(replica.rebuildRequested).isTrue();
+        assertThat(getCursor().getScanComplete()).isFalse();
     }
 
-    private TableFile ingestTable() {
+    private void logRequest(CopyRequest request) {
+        replica.proposals.add(new ScriptedReplica.Entry(ShardEntry.newBuilder().setCopy(request).build().toByteString(), null));
+        server.scheduler.runFor(100);
+    }
+
+    private void ingestTable() {
         TableFile table = exportTable();
-        shard.onCopyRequest(PEER, createRequest(table));
-        answerRequest(server.takeMessage(Envelope::hasTableRequest).getTableRequest(), TableState.TABLE_STATE_HELD);
+        shard.onCopyRequest(1, createRequest(table));
+        replyForTable(PEER, table, TableState.TABLE_STATE_HELD);
+        replyForTable(THIRD, table, TableState.TABLE_STATE_HELD);
         server.takeMessage(message -> message.getCopyReply().getAccepted());
-        return table;
+    }
+
+    private boolean tryToConfirm(int... reportingPeers) {
+        shard.onCopyRequest(PEER, createConfirmation());
+        server.scheduler.runFor(100);
+        for (int peer : reportingPeers) {
+            reportCopy(peer, describeCopy());
+        }
+        return getCursor().getScanComplete();
     }
 
     /** The donor is on the same server, so the file needs no network. */
@@ -209,26 +259,31 @@ class TableCopyTest {
         return exports.get(0).table();
     }
 
-    private static CopyRequest createRequest(TableFile table) {
-        return CopyRequest.newBuilder()
-                .setRecipient(1)
-                .setCopyId(COPY_ID)
-                .setBatch(CopyBatch.newBuilder()
-                        .setTable(table)
-                        .setTo(CopyCursor.newBuilder().setScanComplete(true).setUsesTables(true)))
-                .build();
+    private CopyRequest createRequest(TableFile table) {
+        return createRequest(CopyBatch.newBuilder().setTable(table).setTo(getCursor().toBuilder().setAwaitsConfirmation(true).setUsesTables(true)));
     }
 
-    private void answerRequest(TableRequest request, TableState state) {
-        shard.onTableReply(PEER, createReply(request, state));
+    private CopyRequest createRequest(CopyBatch.Builder batch) {
+        return CopyRequest.newBuilder().setRecipient(1).setCopyId(COPY_ID).setBatch(batch.setFrom(getCursor())).build();
     }
 
-    private static TableReply createReply(TableRequest request, TableState state) {
-        return TableReply.newBuilder()
-                .setTableId(request.getTable().getId())
-                .setAppliedIndex(request.getAppliedIndex())
-                .setState(state)
-                .build();
+    private CopyRequest createConfirmation() {
+        return createRequest(CopyBatch.newBuilder().setTo(getCursor().toBuilder().clearAwaitsConfirmation().setScanComplete(true)));
+    }
+
+    private StagedCopy.Builder describeCopy() {
+        return StagedCopy.newBuilder().setCopyId(COPY_ID).setRewindIndex(getCursor().getRewindIndex());
+    }
+
+    private void reportCopy(int peer, StagedCopy.Builder staged) {
+        shard.onStagingReport(peer, StagingReport.newBuilder().addCopies(staged).build());
+        server.scheduler.runFor(100);
+    }
+
+    private void replyForTable(int peer, TableFile table, TableState state) {
+        server.scheduler.runFor(100);
+        shard.onTableReply(peer, TableReply.newBuilder().setTableId(table.getId()).setState(state).build());
+        server.scheduler.runFor(100);
     }
 
     private void applyDirective(boolean listsCopy) {
@@ -244,7 +299,7 @@ class TableCopyTest {
         replica.commitProposals(shard);
     }
 
-    private Copy getCopy() {
-        return shard.getView().state().getCopies().findById(COPY_ID);
+    private CopyCursor getCursor() {
+        return shard.getView().state().getCopies().findById(COPY_ID).getCursor();
     }
 }

@@ -2,7 +2,6 @@ package io.shardfence.transfer;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.TableFiles;
-import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.PieceRequest;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TablePiece;
@@ -16,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains one file for its fetches: receives, verifies and labels it. It requests only bytes that the source is known to
+ * Obtains one file for its fetches: receives and verifies it. It requests only bytes that the source is known to
  * have, so no request occupies a window while it waits for another transfer, and chains cannot deadlock.
  */
 final class Download {
@@ -31,7 +30,6 @@ final class Download {
         NEW,
         RECEIVING,
         VERIFYING,
-        LABELLING,
         ENDED
     }
 
@@ -64,8 +62,8 @@ final class Download {
         id = table.getId();
     }
 
-    Fetch addFetch(@Nullable TableLabel label, FetchListener listener) {
-        Fetch fetch = new Fetch(this, label, listener);
+    Fetch addFetch(FetchListener listener) {
+        Fetch fetch = new Fetch(this, listener);
         fetches.add(fetch);
         return fetch;
     }
@@ -117,7 +115,7 @@ final class Download {
             return;
         }
         if (files.has(id)) {
-            labelFile();
+            finish(FetchListener::onFetched);
         } else if (files.isStored(id)) {
             verifyFile();
         } else {
@@ -244,7 +242,7 @@ final class Download {
     }
 
     private void beginReceiving() {
-        if (!files.create(table, fetches.stream().allMatch(fetch -> fetch.label == null))) {
+        if (!files.create(table, true)) {
             finishWithoutSpace();
             return;
         }
@@ -304,9 +302,7 @@ final class Download {
     private void verifyFile() {
         phase = Phase.VERIFYING;
         files.verify(id, valid -> {
-            if (valid && suppliers.isEmpty()) {
-                context.hitProbe(TransferProbe.RECOVERED_FILE_VERIFIED);
-            } else if (!valid && phase != Phase.ENDED) {
+            if (!valid && phase != Phase.ENDED) {
                 blameSuppliers();
             }
             advance();
@@ -325,31 +321,8 @@ final class Download {
         }
     }
 
-    /** The label of the latest fetch that has one counts. */
-    private void labelFile() {
-        TableLabel label = null;
-        for (Fetch fetch : fetches) {
-            label = fetch.label == null ? label : fetch.label;
-        }
-        if (label == null || label.equals(files.getLabel(id))) {
-            finish(FetchListener::onFetched);
-            return;
-        }
-        phase = Phase.LABELLING;
-        files.setLabel(id, label, saved -> {
-            if (saved || !files.has(id)) {
-                advance();
-            } else {
-                finishWithoutSpace();
-            }
-        });
-    }
-
     private void finishWithoutSpace() {
         context.hitProbe(TransferProbe.FETCH_WITHOUT_SPACE);
-        if (phase == Phase.LABELLING && !suppliers.isEmpty()) {
-            files.deleteTemporary(id);
-        }
         finish(FetchListener::onNoSpace);
     }
 

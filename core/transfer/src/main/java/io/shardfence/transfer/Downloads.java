@@ -1,7 +1,6 @@
 package io.shardfence.transfer;
 
 import io.shardfence.protocol.env.Scheduler;
-import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TablePiece;
 import io.shardfence.protocol.wire.TableStatus;
@@ -41,7 +40,7 @@ final class Downloads {
         this.fileListener = fileListener;
     }
 
-    Fetch addFetch(TableFile table, @Nullable TableLabel label, List<Integer> sources, FetchListener listener) {
+    Fetch addFetch(TableFile table, List<Integer> sources, FetchListener listener) {
         Download download = downloads.get(table.getId());
         if (download == null) {
             download = new Download(context, this, table);
@@ -49,7 +48,7 @@ final class Downloads {
             context.env().scheduler().defer(download::advance);
         }
         download.setSources(sources);
-        return download.addFetch(label, listener);
+        return download.addFetch(listener);
     }
 
     void remove(long id) {

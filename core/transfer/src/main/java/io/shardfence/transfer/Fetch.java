@@ -1,12 +1,10 @@
 package io.shardfence.transfer;
 
-import io.shardfence.protocol.env.TableLabel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's interest in a table file. Fetches of the same file share the transfer. */
 public final class Fetch {
-    final @Nullable TableLabel label;
     final FetchListener listener;
 
     private final Download download;
@@ -22,9 +20,8 @@ public final class Fetch {
         OPERATOR_RATE
     }
 
-    Fetch(Download download, @Nullable TableLabel label, FetchListener listener) {
+    Fetch(Download download, FetchListener listener) {
         this.download = download;
-        this.label = label;
         this.listener = listener;
     }
 

@@ -2,7 +2,6 @@ package io.shardfence.transfer;
 
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.TableFiles;
-import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TransferMessage;
 import java.util.Collection;
@@ -41,17 +40,16 @@ public final class TableTransfers {
 
     /**
      * Obtains {@code table}, resuming at the next of {@code sources} whenever one fails. A file that is already here is only
-     * verified and labelled. Cancel the fetch before deleting the file.
+     * verified. Cancel the fetch before deleting the file.
      *
-     * @param label makes the file durable; without one it is temporary
      * @param sources in order of preference; the local node is ignored
      */
     public Fetch fetchTable(
-            TableFile table, @Nullable TableLabel label, List<Integer> sources, FetchListener listener) {
+            TableFile table, List<Integer> sources, FetchListener listener) {
         if (table.getByteCount() <= 0) {
             throw new IllegalArgumentException("byte_count must be positive, but is " + table.getByteCount());
         }
-        return downloads.addFetch(table, label, sources, listener);
+        return downloads.addFetch(table, sources, listener);
     }
 
     public TableFiles getFiles() {

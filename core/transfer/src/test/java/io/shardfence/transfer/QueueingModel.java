@@ -130,7 +130,7 @@ final class QueueingModel {
     }
 
     private void fetchTable(int node, TableFile table, List<Integer> sources, Runnable onFetched) {
-        fetches.add(getNode(node).transfers.fetchTable(table, null, sources, new FetchListener() {
+        fetches.add(getNode(node).transfers.fetchTable(table, sources, new FetchListener() {
             @Override
             public void onFetched() {
                 onFetched.run();
@@ -271,11 +271,6 @@ final class QueueingModel {
                         .setId(tableId)
                         .setByteCount(FILE_BYTES)
                         .build()));
-            }
-
-            @Override
-            protected void saveLabel(LabelledTable file, Consumer<Boolean> onResult) {
-                throw new AssertionError("the model's files are temporary");
             }
 
             @Override

@@ -1,6 +1,5 @@
 package io.shardfence.transfer;
 
-import static io.shardfence.transfer.TransferCluster.LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -133,7 +132,6 @@ class RandomTransferTest {
                 }
                 if (result != null && result.outcome == Outcome.FETCHED) {
                     assertThat(node.files.has(table.getId())).isTrue();
-                    assertThat(node.files.getLabel(table.getId())).isEqualTo(LABEL);
                     return true;
                 }
                 if (result == null || result.outcome != Outcome.PENDING) {
@@ -142,7 +140,7 @@ class RandomTransferTest {
                         sources.add(donor);
                     }
                     Collections.shuffle(sources, random);
-                    result = node.fetch(table, LABEL, sources.toArray(Node[]::new));
+                    result = node.fetch(table, sources.toArray(Node[]::new));
                 }
                 return false;
             }

@@ -1,14 +1,11 @@
 package io.shardfence.transfer;
 
-import static io.shardfence.transfer.TransferCluster.LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.env.TableFiles.LabelledTable;
-import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.transfer.TransferCluster.Node;
 import io.shardfence.transfer.TransferCluster.Outcome;
@@ -37,11 +34,11 @@ class TableTransfersTest {
 
     @Test
     void chainTakesAsLongAsOneHopAndNoLinkCarriesTheFileTwice() {
-        Result last = third.fetch(table, LABEL, second, first, donor);
-        Result middle = second.fetch(table, LABEL, first, donor);
+        Result last = third.fetch(table, second, first, donor);
+        Result middle = second.fetch(table, first, donor);
         cluster.scheduler.runFor(100);
         long startMs = cluster.scheduler.getNowMs();
-        Result head = first.fetch(table, LABEL, donor);
+        Result head = first.fetch(table, donor);
 
         assertFetched(first, head);
         assertFetched(second, middle);
@@ -51,20 +48,9 @@ class TableTransfersTest {
     }
 
     @Test
-    void labelledFileSurvivesRestartAndIsVerifiedWithoutTheNetwork() {
-        assertFetched(first, first.fetch(table, LABEL, donor));
-        first.restart();
-        assertThat(first.files.list()).containsExactly(new LabelledTable(table, LABEL));
-        assertThat(first.files.has(table.getId())).isFalse();
-
-        assertFetched(first, first.fetch(table, LABEL, donor));
-        assertThat(first.transfers.getReceivedByteCount()).isZero();
-    }
-
-    @Test
     void temporaryAndPartialFilesAreGoneAfterRestart() {
-        assertFetched(first, first.fetch(table, null, donor));
-        second.fetch(table, LABEL, donor).awaitBytes(FILE_BYTES / 2);
+        assertFetched(first, first.fetch(table, donor));
+        second.fetch(table, donor).awaitBytes(FILE_BYTES / 2);
         first.restart();
         second.restart();
 
@@ -74,32 +60,30 @@ class TableTransfersTest {
 
     @Test
     void localExportIsAdoptedAndOutlivesTheDonorsDelete() {
-        assertFetched(donor, donor.fetch(table, LABEL, donor));
+        assertFetched(donor, donor.fetch(table, donor));
+        donor.files.retain(table.getId());
         donor.files.deleteTemporary(table.getId());
-        donor.restart();
 
-        assertThat(donor.files.list()).containsExactly(new LabelledTable(table, LABEL));
+        assertThat(donor.files.has(table.getId())).isTrue();
     }
 
     @Test
-    void fetchesOfOneFileShareTheTransferAndTheLatestLabelCounts() {
-        TableLabel laterLabel = new TableLabel(1, 2, 4);
-        Result cancelled = first.fetch(table, null, donor);
-        Result earlier = first.fetch(table, LABEL, donor);
+    void fetchesOfOneFileShareTheTransfer() {
+        Result cancelled = first.fetch(table, donor);
+        Result earlier = first.fetch(table, donor);
         earlier.awaitBytes(FILE_BYTES / 2);
-        Result later = first.fetch(table, laterLabel, donor);
+        Result later = first.fetch(table, donor);
         cancelled.fetch.cancel();
 
         assertFetched(first, earlier);
         assertFetched(first, later);
         assertThat(cancelled.outcome).isEqualTo(Outcome.PENDING);
-        assertThat(first.files.getLabel(table.getId())).isEqualTo(laterLabel);
         assertThat(donor.transfers.getSentByteCount()).isEqualTo(FILE_BYTES);
     }
 
     @Test
     void cancelFreesTheFileAndItsReservation() {
-        Result result = first.fetch(table, LABEL, donor);
+        Result result = first.fetch(table, donor);
         result.awaitBytes(FILE_BYTES / 2);
         assertThat(first.files.getReservedByteCount()).isPositive();
         result.fetch.cancel();
@@ -112,9 +96,9 @@ class TableTransfersTest {
 
     @Test
     void crashOfTheSourceCostsOnlyTheBytesInFlight() {
-        assertFetched(first, first.fetch(table, LABEL, donor));
+        assertFetched(first, first.fetch(table, donor));
         long startMs = cluster.scheduler.getNowMs();
-        Result result = second.fetch(table, LABEL, first, donor);
+        Result result = second.fetch(table, first, donor);
         result.awaitBytes(FILE_BYTES / 2);
         first.process.crash();
 
@@ -126,23 +110,24 @@ class TableTransfersTest {
     @Test
     void silentSourceDelaysOnlyTheFirstFile() {
         first.process.powerOff();
-        assertFetched(second, second.fetch(table, LABEL, first, donor));
+        assertFetched(second, second.fetch(table, first, donor));
         long startMs = cluster.scheduler.getNowMs();
         TableFile smallTable = donor.files.addFile(cluster.createBytes(100));
 
-        assertThat(second.fetch(smallTable, LABEL, first, donor).await()).isEqualTo(Outcome.FETCHED);
+        assertThat(second.fetch(smallTable, first, donor).await()).isEqualTo(Outcome.FETCHED);
         assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(20);
     }
 
     @Test
     void fetchResumesWhenItsOnlySourceRestarts() {
-        assertFetched(first, first.fetch(table, LABEL, donor));
-        Result result = second.fetch(table, LABEL, first);
+        assertFetched(first, first.fetch(table, donor));
+        Result result = second.fetch(table, first);
         result.awaitBytes(FILE_BYTES / 2);
         first.process.crash();
         cluster.scheduler.runFor(3_000);
         assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.SOURCE);
         first.start();
+        first.fetch(table, donor);
 
         assertFetched(second, result);
         assertThat(second.transfers.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
@@ -150,8 +135,8 @@ class TableTransfersTest {
 
     @Test
     void nodesThatNameEachOtherFirstReachTheDonor() {
-        Result firstResult = first.fetch(table, LABEL, second, donor);
-        Result secondResult = second.fetch(table, LABEL, first, donor);
+        Result firstResult = first.fetch(table, second, donor);
+        Result secondResult = second.fetch(table, first, donor);
 
         assertFetched(first, firstResult);
         assertFetched(second, secondResult);
@@ -160,28 +145,28 @@ class TableTransfersTest {
     @ParameterizedTest
     @EnumSource(Damage.class)
     void damagedSourceIsAbandonedAndDeletesItsFile(Damage damage) {
-        assertFetched(first, first.fetch(table, LABEL, donor));
+        assertFetched(first, first.fetch(table, donor));
         first.files.damageFile(table.getId(), damage);
 
-        assertFetched(second, second.fetch(table, LABEL, first, donor));
+        assertFetched(second, second.fetch(table, first, donor));
         assertThat(first.files.isStored(table.getId())).isFalse();
     }
 
     @ParameterizedTest
     @EnumSource(Damage.class)
     void fileDamagedWhileDownIsFetchedAgain(Damage damage) {
-        assertFetched(first, first.fetch(table, LABEL, donor));
+        assertFetched(first, first.fetch(table, donor));
         first.files.damageFile(table.getId(), damage);
         first.restart();
 
-        assertFetched(first, first.fetch(table, LABEL, donor));
+        assertFetched(first, first.fetch(table, donor));
     }
 
     @Test
     void fileThatIsCorruptAtEverySourceIsUnavailable() {
         donor.files.damageFile(table.getId(), Damage.CORRUPT);
-        Result head = first.fetch(table, LABEL, donor);
-        Result tail = second.fetch(table, LABEL, first, donor);
+        Result head = first.fetch(table, donor);
+        Result tail = second.fetch(table, first, donor);
 
         assertThat(List.of(head.await(), tail.await())).containsOnly(Outcome.UNAVAILABLE);
         assertThat(List.of(donor, first, second)).noneMatch(node -> node.files.isStored(table.getId()));
@@ -190,8 +175,8 @@ class TableTransfersTest {
     @Test
     void missingFileIsUnavailableSoonerThanOneAtASilentSource() {
         donor.process.powerOff();
-        Result missing = first.fetch(table, LABEL, third);
-        Result silent = second.fetch(table, LABEL, third, donor);
+        Result missing = first.fetch(table, third);
+        Result silent = second.fetch(table, third, donor);
 
         assertThat(missing.await()).isEqualTo(Outcome.UNAVAILABLE);
         assertThat(cluster.scheduler.getNowMs()).isBetween(1_000L, 1_200L);
@@ -202,10 +187,10 @@ class TableTransfersTest {
     @Test
     void fullDiskRefusesTheFetchOrEndsIt() {
         first.disk.setCapacity(0);
-        assertThat(first.fetch(table, LABEL, donor).await()).isEqualTo(Outcome.NO_SPACE);
+        assertThat(first.fetch(table, donor).await()).isEqualTo(Outcome.NO_SPACE);
         assertThat(donor.transfers.getSentByteCount()).isZero();
 
-        Result result = second.fetch(table, LABEL, donor);
+        Result result = second.fetch(table, donor);
         result.awaitBytes(FILE_BYTES / 2);
         second.disk.setCapacity(0);
         assertThat(result.await()).isEqualTo(Outcome.NO_SPACE);
@@ -216,7 +201,7 @@ class TableTransfersTest {
     void stalledDiskStopsTheRequestsWithoutEndingTheFetch() {
         TableFile largeTable = donor.files.addFile(cluster.createBytes(4 * FILE_BYTES));
         first.disk.stall(2 * Download.GIVE_UP_MS);
-        Result result = first.fetch(largeTable, LABEL, donor);
+        Result result = first.fetch(largeTable, donor);
         cluster.scheduler.runFor(Download.GIVE_UP_MS + 1_000);
 
         assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.DISK);
@@ -229,8 +214,8 @@ class TableTransfersTest {
     void rateLimitCapsTheBytesIntoANode() {
         TableFile otherTable = second.files.addFile(cluster.createBytes(FILE_BYTES));
         first.pacer.setRateLimit(1 << 20);
-        Result result = first.fetch(table, LABEL, donor);
-        first.fetch(otherTable, LABEL, second);
+        Result result = first.fetch(table, donor);
+        first.fetch(otherTable, second);
         cluster.scheduler.runFor(4_000);
 
         assertThat(first.transfers.getReceivedByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
@@ -240,7 +225,7 @@ class TableTransfersTest {
     @Test
     void rateLimitCapsTheBytesOutOfANode() {
         donor.pacer.setRateLimit(1 << 20);
-        List<Result> results = List.of(first.fetch(table, LABEL, donor), second.fetch(table, LABEL, donor));
+        List<Result> results = List.of(first.fetch(table, donor), second.fetch(table, donor));
         cluster.scheduler.runFor(4_000);
 
         assertThat(donor.transfers.getSentByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
@@ -259,7 +244,7 @@ class TableTransfersTest {
                             LatencyKind.WRITE, 10 + Math.max(0, cluster.scheduler.getNowMs() - 4_500) / 10));
         }
         cluster.scheduler.runFor(4_500);
-        Result result = first.fetch(donor.files.addFile(cluster.createBytes(8 * FILE_BYTES)), null, donor);
+        Result result = first.fetch(donor.files.addFile(cluster.createBytes(8 * FILE_BYTES)), donor);
         if (urgent) {
             result.fetch.setUrgent();
         }

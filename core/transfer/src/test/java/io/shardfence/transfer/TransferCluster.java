@@ -10,7 +10,6 @@ import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.env.Endpoint;
-import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TableFile;
@@ -20,7 +19,6 @@ import java.util.SplittableRandom;
 
 /** Nodes that only transfer files, on the fake network and disks. */
 final class TransferCluster implements Tracer {
-    static final TableLabel LABEL = new TableLabel(1, 2, 3);
     static final long TIMEOUT_MS = 120_000;
 
     final FakeScheduler scheduler;
@@ -87,10 +85,10 @@ final class TransferCluster implements Tracer {
             start();
         }
 
-        Result fetch(TableFile table, TableLabel label, Node... sources) {
+        Result fetch(TableFile table, Node... sources) {
             Result result = new Result();
             List<Integer> ids = List.of(sources).stream().map(node -> node.id).toList();
-            result.fetch = transfers.fetchTable(table, label, ids, result);
+            result.fetch = transfers.fetchTable(table, ids, result);
             return result;
         }
 

@@ -5,7 +5,6 @@ import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.CredentialsGenerator;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Environment;
-import io.shardfence.protocol.env.TableLabel;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.table.DiskTableFiles;
 import io.shardfence.transfer.FetchListener;
@@ -115,7 +114,7 @@ public final class TransferBenchmark {
                 completions.add(completion);
                 node.runtime()
                         .execute(
-                                () -> node.transfers().fetchTable(table, new TableLabel(1, 1, 1), sources, completion));
+                                () -> node.transfers().fetchTable(table, sources, completion));
             }
         }
         completions.forEach(Completion::join);

@@ -148,6 +148,15 @@ public final class FakeStateStore implements StateStore {
     }
 
     @Override
+    public void awaitIngestions(Runnable onDurable) {
+        long ingestionCount = history.getIngestionCount();
+        disk.scheduleTableOperation(process, () -> {
+            history.persistIngestions(ingestionCount);
+            onDurable.run();
+        });
+    }
+
+    @Override
     public long getUncommittedByteCount() {
         return uncommittedByteCount;
     }

@@ -24,8 +24,7 @@ public final class FakeTableFiles extends TableFiles {
         this.disk = disk;
         disk.mount(process);
         image = disk.getTableImage();
-        image.recover(process.getRandom());
-        image.labels.values().forEach(this::addRecoveredFile);
+        image.contents.clear();
     }
 
     /** The disk is down to the margin at which table files are refused. All other writes succeed. */
@@ -133,23 +132,8 @@ public final class FakeTableFiles extends TableFiles {
     }
 
     @Override
-    protected void saveLabel(LabelledTable file, Consumer<Boolean> onResult) {
-        submitOperation(() -> {
-            image.labels.put(file.table().getId(), file);
-            image.unsyncedDeletions.clear();
-            onResult.accept(true);
-        });
-    }
-
-    @Override
     protected void deleteFile(long id) {
-        submitOperation(() -> {
-            LabelledTable file = image.labels.remove(id);
-            ByteString bytes = image.contents.remove(id);
-            if (file != null && bytes != null) {
-                image.unsyncedDeletions.put(file, bytes);
-            }
-        });
+        submitOperation(() -> image.contents.remove(id));
     }
 
     /** Delays overlap, but whichever ends first completes the oldest operation. */

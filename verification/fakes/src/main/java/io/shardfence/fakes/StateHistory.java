@@ -13,12 +13,16 @@ final class StateHistory {
     private final List<EarlyIngestion> ingestions = new ArrayList<>();
     private StateImage durableImage = StateImage.EMPTY;
     private long lastBatchNumber;
+    private long ingestionCount;
+    private long durableIngestionCount;
 
     void copyFrom(StateHistory source) {
         unsyncedBatches.addAll(source.unsyncedBatches);
         ingestions.addAll(source.ingestions);
         durableImage = source.durableImage;
         lastBatchNumber = source.lastBatchNumber;
+        ingestionCount = source.ingestionCount;
+        durableIngestionCount = source.durableIngestionCount;
     }
 
     StateImage getDurableImage() {
@@ -37,6 +41,16 @@ final class StateHistory {
     /** {@code rangeEmpty} tells that all earlier rows of the table's range have been deleted, perhaps not durably. */
     void addIngestion(StateImage table, boolean rangeEmpty) {
         ingestions.add(new EarlyIngestion(lastBatchNumber + 1, table, rangeEmpty));
+        ingestionCount++;
+    }
+
+    long getIngestionCount() {
+        return ingestionCount;
+    }
+
+    /** Makes the first {@code count} ingestions durable, without their batches. */
+    void persistIngestions(long count) {
+        durableIngestionCount = Math.max(durableIngestionCount, count);
     }
 
     void persistBatches(long batchNumber) {
@@ -50,8 +64,9 @@ final class StateHistory {
         if (!unsyncedBatches.isEmpty() && random.nextBoolean()) {
             persistBatches(lastBatchNumber - random.nextInt(unsyncedBatches.size()));
         }
-        int ingestionCount = ingestions.isEmpty() ? 0 : random.nextInt(ingestions.size() + 1);
-        for (EarlyIngestion ingestion : ingestions.subList(0, ingestionCount)) {
+        int unsyncedCount = (int) Math.min(ingestions.size(), ingestionCount - durableIngestionCount);
+        int lostCount = unsyncedCount == 0 ? 0 : random.nextInt(unsyncedCount + 1);
+        for (EarlyIngestion ingestion : ingestions.subList(0, ingestions.size() - lostCount)) {
             if (ingestion.rangeEmpty() && random.nextBoolean()) {
                 durableImage = durableImage.deleteRange(ingestion.table().getRange());
             }

@@ -36,10 +36,10 @@ public interface KeyValueStore extends StoreReader {
 
     /**
      * Puts all rows of a file that {@link TableFiles#has} reports. Its keys are absolute: no namespace adds a prefix. The
-     * caller keeps the file until a {@link StateStore#flush} after this call is durable.
+     * caller keeps the file until {@link StateStore#awaitIngestions} or {@link StateStore#flush} calls back.
      *
      * <p>The file's key range, from its first key to its last, is an exception to atomicity. After a crash that loses
-     * this call's batch, the range may already hold the file's rows, and may have lost the rows that earlier calls
+     * this call's batch, the range may already hold all of the file's rows, and may have lost the rows that earlier calls
      * deleted. Ingesting the file again is harmless.
      */
     void ingestTable(long tableId);

@@ -10,28 +10,23 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table files of a process that are outside its state store: exported, arriving, or retained for the log. A file
- * without a label is temporary, and is deleted at the next start.
+ * The table files of a process that are outside its state store: exported or received. All but the
+ * inherited ones are temporary, and are deleted at the next start.
  *
  * <p>This class keeps the index, and a subclass does the I/O. Methods and callbacks run on the logic thread. No method
  * waits for the disk, and every callback runs exactly once, after the call has returned.
  */
 public abstract class TableFiles {
     private final Map<Long, Entry> entries = new LinkedHashMap<>();
+    private final Map<Long, InheritedTable> inheritedTables = new LinkedHashMap<>();
     private long reservedByteCount;
 
-    /** Returns the files with a durable label, verified or not. */
-    public final List<LabelledTable> list() {
-        return entries.values().stream()
-                .<LabelledTable>mapMulti((entry, output) -> {
-                    if (entry.durableLabel != null) {
-                        output.accept(new LabelledTable(entry.table, entry.durableLabel));
-                    }
-                })
-                .toList();
+    /** Returns the verified files of data directory 3 that are not deleted yet. */
+    public final List<InheritedTable> listInherited() {
+        return List.copyOf(inheritedTables.values());
     }
 
-    /** Returns whether the file may be ingested. A file recovered at start may not, until {@link #verify} accepts it. */
+    /** Returns whether the file may be ingested. */
     public final boolean has(long id) {
         Entry entry = entries.get(id);
         return entry != null && entry.verified;
@@ -47,12 +42,6 @@ public abstract class TableFiles {
     public final long getReadableByteCount(long id) {
         Entry entry = entries.get(id);
         return entry == null ? -1 : entry.writtenByteCount;
-    }
-
-    /** Returns the file's durable label, or null if it has none. */
-    public final @Nullable TableLabel getLabel(long id) {
-        Entry entry = entries.get(id);
-        return entry == null ? null : entry.durableLabel;
     }
 
     /** Returns the final size of all files, including those that are arriving. */
@@ -85,8 +74,9 @@ public abstract class TableFiles {
         return hasSpace(byteCount - getTemporaryMarginByteCount());
     }
 
-    /** Deletes the file if it exists. After a crash, a labelled file may be back. */
+    /** Deletes the file if it exists. */
     public final void delete(long id) {
+        inheritedTables.remove(id);
         Entry entry = entries.remove(id);
         if (entry != null) {
             reservedByteCount -= entry.table.getByteCount() - entry.writtenByteCount;
@@ -94,12 +84,17 @@ public abstract class TableFiles {
         }
     }
 
-    /** Deletes the file unless it has got a label, as an export does whose recipient has a replica on this node. */
+    /** Deletes the file unless it is retained, as an export is whose recipient has a replica on this node. */
     public final void deleteTemporary(long id) {
         Entry entry = entries.get(id);
-        if (entry != null && !entry.labelled) {
+        if (entry != null && !entry.retained) {
             delete(id);
         }
+    }
+
+    /** Protects a fetched file from {@link #deleteTemporary}, because it may also be an export of this node. */
+    public final void retain(long id) {
+        getEntry(id).retained = true;
     }
 
     /** Reserves space for an arriving file, which must not exist. Returns false if it does not fit. */
@@ -143,23 +138,6 @@ public abstract class TableFiles {
         });
     }
 
-    /**
-     * Makes a stored file durable under {@code label}, which replaces any other. The result is false if the disk was
-     * full, which leaves the file as it was, or if the file was deleted.
-     */
-    public final void setLabel(long id, TableLabel label, Consumer<Boolean> onResult) {
-        Entry entry = getEntry(id);
-        entry.labelled = true;
-        saveLabel(new LabelledTable(entry.table, label), saved -> {
-            boolean succeeded = saved && isCurrent(entry);
-            if (succeeded) {
-                entry.durableLabel = label;
-            }
-            entry.labelled = entry.durableLabel != null;
-            onResult.accept(succeeded);
-        });
-    }
-
     /** Adds a temporary file that the state store has written. */
     public final void register(TableFile table) {
         Entry entry = new Entry(table, table.getByteCount());
@@ -167,12 +145,10 @@ public abstract class TableFiles {
         addEntry(entry);
     }
 
-    /** Adds a file that the subclass found at start. */
-    protected final void addRecoveredFile(LabelledTable file) {
-        Entry entry = new Entry(file.table(), file.table().getByteCount());
-        entry.labelled = true;
-        entry.durableLabel = file.label();
-        addEntry(entry);
+    /** Adds a file that the subclass found and verified at start. */
+    protected final void addInheritedFile(InheritedTable file) {
+        register(file.table());
+        inheritedTables.put(file.table().getId(), file);
     }
 
     /** Returns the free space that table files may use. */
@@ -190,8 +166,6 @@ public abstract class TableFiles {
 
     /** The result is null if the file does not exist. */
     protected abstract void computeChecksum(long id, Consumer<@Nullable TableFile> onResult);
-
-    protected abstract void saveLabel(LabelledTable file, Consumer<Boolean> onResult);
 
     protected abstract void deleteFile(long id);
 
@@ -221,17 +195,11 @@ public abstract class TableFiles {
         return entry;
     }
 
-    public record LabelledTable(TableFile table, TableLabel label) {}
-
     private static final class Entry {
         final TableFile table;
         long writtenByteCount;
         boolean verified;
-        /** Also true while the first label is being saved. */
-        boolean labelled;
-
-        @Nullable
-        TableLabel durableLabel;
+        boolean retained;
 
         Entry(TableFile table, long writtenByteCount) {
             this.table = table;

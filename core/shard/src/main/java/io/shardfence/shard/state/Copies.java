@@ -1,9 +1,9 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.wire.CopyGap;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -12,13 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's copies, by id and by chunk. An applied copy is found by id alone, until its move is closed. */
 public final class Copies {
-    private static final int MAX_DROPPED_COUNT = 1024;
-
     private final Long2ObjectLinkedOpenHashMap<Copy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
     private final TreeMap<Integer, IndexedRange> rangesByStart = new TreeMap<>();
 
-    /** The latest incoming copies that were dropped after they had ingested a table file, oldest first. */
-    private final LongLinkedOpenHashSet droppedIds = new LongLinkedOpenHashSet();
+    /** By copy id. Unlike all other state, they differ between replicas. */
+    private final Map<Long, CopyGap> gaps = new TreeMap<>();
 
     public Collection<Copy> getAll() {
         return Collections.unmodifiableCollection(copiesById.values());
@@ -45,21 +43,32 @@ public final class Copies {
         return limit;
     }
 
-    /** Returns true only if the copy was dropped, so that none of its rows is ever read. */
-    public boolean hasDroppedTables(long copyId) {
-        return droppedIds.contains(copyId);
+    public @Nullable CopyGap findGap(long copyId) {
+        return gaps.isEmpty() ? null : gaps.get(copyId);
     }
 
-    void recordDroppedTables(long copyId) {
-        droppedIds.add(copyId);
-        if (droppedIds.size() > MAX_DROPPED_COUNT) {
-            droppedIds.removeFirstLong();
+    /** Returns the log index up to which this replica has no gap. */
+    public long getCompleteIndex() {
+        long index = Long.MAX_VALUE;
+        for (CopyGap gap : gaps.values()) {
+            index = Math.min(index, gap.getIndex() - 1);
         }
+        return index;
+    }
+
+    /** Only the first gap of a copy matters. */
+    void recordGap(CopyGap gap) {
+        gaps.putIfAbsent(gap.getCopyId(), gap);
+    }
+
+    /** Forgets the copy's gap unless it precedes {@code rewound}. */
+    void removeGapFrom(CopyGap rewound) {
+        gaps.computeIfPresent(rewound.getCopyId(), (unused, gap) -> gap.getIndex() < rewound.getIndex() ? gap : null);
     }
 
     void saveCheckpoint(ShardCheckpoint.Builder checkpoint) {
         copiesById.values().forEach(copy -> checkpoint.addCopies(copy.toStored()));
-        checkpoint.addAllDroppedTableCopies(droppedIds);
+        checkpoint.addAllGaps(gaps.values());
     }
 
     void add(Copy copy) {
@@ -75,6 +84,7 @@ public final class Copies {
 
     void remove(Copy copy) {
         copiesById.remove(copy.getId());
+        gaps.remove(copy.getId());
     }
 
     private record IndexedRange(int end, Copy copy) {}

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
@@ -90,10 +91,17 @@ public final class Copy {
         return cursor;
     }
 
-    /** Returns whether the recipient can never again apply a batch of the scan that begins at {@code from}, if that is known. */
-    public boolean hasScannedPast(@Nullable CopyCursor from) {
-        if (cursor.getScanComplete() || from == null) {
-            return cursor.getScanComplete();
+    /** Returns whether {@code staged} describes this copy, and no rewind or confirmation has been applied since. */
+    public boolean isCurrent(StagedCopy staged) {
+        return staged.getCopyId() == getId() && staged.getRewindIndex() == cursor.getRewindIndex() && !cursor.getScanComplete();
+    }
+
+    /** Returns whether the recipient can never again apply a batch of the scan that begins at {@code from}. */
+    public boolean hasScannedPast(CopyCursor from) {
+        if (cursor.getScanComplete() || cursor.getRewindIndex() != from.getRewindIndex()) {
+            return cursor.getRewindIndex() >= from.getRewindIndex();
+        } else if (cursor.getAwaitsConfirmation() || from.getAwaitsConfirmation()) {
+            return !from.getAwaitsConfirmation();
         }
         RowCursor row = from.getScanCursor();
         return cursor.hasScanCursor()

@@ -63,6 +63,7 @@ public final class CopySource {
     /** Returns whether the batch from {@code cursor} is a table file. The first batch decides for the whole scan. */
     public boolean needsTable(CopyCursor cursor) {
         return !cursor.getScanComplete()
+                && !cursor.getAwaitsConfirmation()
                 && (cursor.hasScanCursor() ? cursor.getUsesTables() : copy.byteCount >= minTableCopyBytes);
     }
 
@@ -119,7 +120,9 @@ public final class CopySource {
                                     .build());
         };
         RecentChanges recent = copy.recentChanges;
-        if (!from.getScanComplete()) {
+        if (from.getAwaitsConfirmation()) {
+            onBuilt.accept(CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
+        } else if (!from.getScanComplete()) {
             scanRows(from, maxBytes, onBuilt);
         } else if (!from.getDeleteCursor().isEmpty()) {
             scanDeleteRecords(from, maxBytes, onBuilt);
@@ -164,10 +167,11 @@ public final class CopySource {
         // The scan itself sees every change that precedes its first batch.
         CopyCursor.Builder to = CopyCursor.newBuilder()
                 .setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount)
+                .setRewindIndex(from.getRewindIndex())
                 .setUsesTables(needsTable(from));
         Function<@Nullable RowCursor, CopyBatch.Builder> createBatch = nextRow -> {
             RowCursor next = nextRow != null ? nextRow : afterExtents;
-            return CopyBatch.newBuilder().setTo(next == null ? completeScan(to) : to.setScanCursor(next));
+            return CopyBatch.newBuilder().setTo(next == null ? endScan(to) : to.setScanCursor(next));
         };
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, Math.min(extents.size(), maxExtentCount)));
         buildCleanup = snapshot::close;
@@ -209,6 +213,10 @@ public final class CopySource {
         });
     }
 
+    private CopyCursor.Builder endScan(CopyCursor.Builder cursor) {
+        return cursor.getUsesTables() ? cursor.setAwaitsConfirmation(true) : completeScan(cursor);
+    }
+
     /** Returns the first owned extents from {@code firstChunk}: all of them, or at least {@code minCount}. */
     private List<Extent> listExtents(int firstChunk, int minCount) {
         List<Extent> extents = new ArrayList<>();
@@ -222,7 +230,7 @@ public final class CopySource {
     }
 
     private int getScannedChunkEnd(CopyCursor cursor) {
-        return cursor.getScanComplete()
+        return cursor.getScanComplete() || cursor.getAwaitsConfirmation()
                 ? state.getSpace().chunkCount()
                 : state.getSpace().getChunk(cursor.getScanCursor().getPosition());
     }

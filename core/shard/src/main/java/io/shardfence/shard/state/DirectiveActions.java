@@ -178,8 +178,5 @@ public final class DirectiveActions {
         state.store.deleteRange(
                 StoreKeys.encodeId(StoreKeys.ROW, storageId), StoreKeys.encodeId(StoreKeys.ROW, storageId + 1));
         copy.ranges.forEach(range -> state.samples.clear(range.getStart(), range.getEnd()));
-        if (copy.cursor.getUsesTables()) {
-            state.copies.recordDroppedTables(copy.getId());
-        }
     }
 }

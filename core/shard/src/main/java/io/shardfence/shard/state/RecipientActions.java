@@ -1,5 +1,15 @@
 package io.shardfence.shard.state;
 
+import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.List;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.StagedCopy;
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.CopyGap;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyRequest;
@@ -10,11 +20,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The model's Copy and Prepare. */
+/** The protocol model's Copy and Prepare, and the steps of tables.pml that apply an entry. */
 public final class RecipientActions {
     private static final Logger LOG = LoggerFactory.getLogger(RecipientActions.class);
 
     private final ShardState state;
+    private @Nullable StoreSnapshot openSnapshot;
+
+    /** Where a replica has the rows of a batch's table file. */
+    public enum TableRows {
+        IN_FILE,
+        /** An ingestion before a restart outlived the rest of its entry. */
+        IN_STORE,
+        MISSING
+    }
 
     public RecipientActions(ShardState state) {
         this.state = state;
@@ -30,15 +49,72 @@ public final class RecipientActions {
     }
 
     /**
-     * Returns whether every part of {@code request} was accepted. {@code skipsTable} omits the rows of its table file,
-     * for a replica that lacks the file and knows that a later entry drops the copy.
+     * Finds out whether the table file of {@code request}, for which {@link #needsTable} holds, is already ingested. An ingestion is
+     * atomic, and nothing else writes to the batch's range before its entry is durable, so one row proves it.
      */
-    public boolean applyRequest(CopyRequest request, boolean skipsTable) {
+    public void locateTableRows(CopyRequest request, Consumer<TableRows> onResult) {
+        Copy copy = Objects.requireNonNull(state.copies.findById(request.getCopyId()));
+        KeyRange range = getStagedRange(copy, request.getBatch().getFrom(), request.getBatch().getTo());
+        cancelRead();
+        StoreSnapshot snapshot = state.store.openSnapshot(range);
+        openSnapshot = snapshot;
+        snapshot.readPage(List.of(range), 1, 1, page -> {
+            cancelRead();
+            onResult.accept(page.keys().isEmpty() ? TableRows.MISSING : TableRows.IN_STORE);
+        });
+    }
+
+    /** Abandons {@link #locateTableRows}. */
+    public void cancelRead() {
+        if (openSnapshot != null) {
+            openSnapshot.close();
+            openSnapshot = null;
+        }
+    }
+
+    /**
+     * Returns whether {@code request} confirms a copy of which this replica lacks rows, so that it must not be applied here. In the
+     * entries of data directory 3, the batch of the last file is the confirmation.
+     */
+    public boolean confirmsIncompleteCopy(CopyRequest request, TableRows tableRows) {
+        Copy copy = state.copies.findById(request.getCopyId());
+        return copy != null
+                && (state.copies.findGap(copy.getId()) != null || (request.getBatch().hasTable() && tableRows == TableRows.MISSING))
+                && request.getBatch().getTo().getScanComplete()
+                && acceptsBatch(copy, request.getBatch());
+    }
+
+    /** Deletes the staged rows from the reported gap onward, so that the donor sends them again. {@code index} is the entry's. */
+    public boolean applyRewind(long index, StagedCopy staged) {
+        Copy copy = state.copies.findById(staged.getCopyId());
+        if (copy == null || !copy.isCurrent(staged)) {
+            return false;
+        }
+        state.env.tracer().hitProbe(ShardProbe.COPY_REWOUND);
+        CopyGap gap = staged.getGap();
+        LOG.info("shard={} copy={} repeats {} bytes, because a replica missed a table file", state.shard, copy.getId(), copy.byteCount - gap.getByteCount());
+        KeyRange range = getStagedRange(copy, gap.getCursor(), CopyCursor.getDefaultInstance());
+        state.store.deleteRange(range.start(), range.end());
+        int firstChunk = state.getSpace().getChunk(gap.getCursor().getScanCursor().getPosition());
+        for (ChunkRange chunks : copy.ranges) {
+            if (chunks.getEnd() > firstChunk) {
+                state.samples.clear(Math.max(firstChunk, chunks.getStart()), chunks.getEnd());
+            }
+        }
+        copy.cursor = gap.getCursor().toBuilder().setRewindIndex(index).build();
+        copy.byteCount = gap.getByteCount();
+        state.copies.removeGapFrom(gap);
+        state.markCheckpointChanged();
+        return true;
+    }
+
+    /** Returns whether every part of {@code request}, the entry at {@code index}, was accepted. That never depends on {@code tableRows}. */
+    public boolean applyRequest(long index, CopyRequest request, TableRows tableRows) {
         Copy copy = state.copies.findById(request.getCopyId());
         state.markCheckpointChanged();
         return copy != null
                 && !copy.outgoing
-                && (!request.hasBatch() || applyBatch(copy, request.getBatch(), skipsTable))
+                && (!request.hasBatch() || applyBatch(index, copy, request.getBatch(), tableRows))
                 && (!request.hasPrepare() || applyPrepare(copy, request.getPrepare()));
     }
 
@@ -46,7 +122,7 @@ public final class RecipientActions {
         return copy.state == CopyState.COPY_STATE_COPYING && batch.getFrom().equals(copy.cursor);
     }
 
-    private boolean applyBatch(Copy copy, CopyBatch batch, boolean skipsTable) {
+    private boolean applyBatch(long index, Copy copy, CopyBatch batch, TableRows tableRows) {
         if (!acceptsBatch(copy, batch)) {
             state.env.tracer().hitProbe(ShardProbe.BATCH_REFUSED);
             return false;
@@ -56,12 +132,11 @@ public final class RecipientActions {
             LOG.warn("shard={} copy={} got a batch with a wrong checksum, and will restart", state.shard, copy.getId());
             return false;
         }
+        if (batch.hasTable()) {
+            stageTable(index, copy, batch.getTable().getId(), tableRows);
+        }
         copy.cursor = batch.getTo();
         copy.batchCount++;
-        if (batch.hasTable() && !skipsTable) {
-            state.env.tracer().hitProbe(ShardProbe.TABLE_INGESTED);
-            state.store.ingestTable(batch.getTable().getId());
-        }
         copy.byteCount += batch.getTableRowByteCount();
         batch.getSamplesList().forEach(state.samples::importSample);
         for (Row row : batch.getRowsList()) {
@@ -73,6 +148,35 @@ public final class RecipientActions {
         }
         batch.getDeleteRecordsList().forEach(record -> state.deleteRecords.importRecord(record.toByteArray()));
         return true;
+    }
+
+    private void stageTable(long index, Copy copy, long tableId, TableRows tableRows) {
+        switch (tableRows) {
+            case IN_FILE -> {
+                state.env.tracer().hitProbe(ShardProbe.TABLE_INGESTED);
+                state.store.ingestTable(tableId);
+            }
+            case IN_STORE -> state.env.tracer().hitProbe(ShardProbe.REPLAY_FOUND_TABLE_ROWS);
+            case MISSING -> {
+                state.env.tracer().hitProbe(ShardProbe.TABLE_MISSED);
+                state.copies.recordGap(CopyGap.newBuilder()
+                        .setCopyId(copy.getId())
+                        .setIndex(index)
+                        .setCursor(copy.cursor)
+                        .setByteCount(copy.byteCount)
+                        .build());
+            }
+        }
+    }
+
+    /** Returns the keys of a table scan between two cursors. A {@code to} without a scan cursor stands for the end. */
+    private KeyRange getStagedRange(Copy copy, CopyCursor from, CopyCursor to) {
+        long storageId = state.getStorageId(copy, true);
+        KeyRange rest = StoreKeys.encodeRange(StoreKeys.ROW, storageId, from.getScanCursor(), -1);
+        RowCursor end = to.getScanCursor();
+        return to.hasScanCursor()
+                ? new KeyRange(rest.start(), StoreKeys.encodeKey(StoreKeys.ROW, storageId, end.getPosition(), end.getKey()))
+                : rest;
     }
 
     private void stageRow(Copy copy, ByteString key, byte @Nullable [] value) {

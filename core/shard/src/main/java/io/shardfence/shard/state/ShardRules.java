@@ -38,9 +38,14 @@ public class ShardRules {
         return copyId;
     }
 
-    /** Returns whether enough voters hold a table file for the log to name it. */
-    public boolean isTableQuorum(long holderCount, int voterCount) {
+    /** Returns whether enough voters store a copy for its confirmation. */
+    public boolean isConfirmationQuorum(long holderCount, int voterCount) {
         return holderCount >= Groups.getQuorumSize(voterCount);
+    }
+
+    /** Returns how long table files wait for an absent member of their recipient. It exceeds the stall timeout of a balancer move. */
+    public long getAbsentMemberGraceMs() {
+        return 15_000;
     }
 
     /** Returns how many client sessions keep their write records. A retry from an evicted one gets UNKNOWN. */

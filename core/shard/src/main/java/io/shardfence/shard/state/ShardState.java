@@ -68,7 +68,7 @@ public final class ShardState {
         rowFormat = new RowFormat(fence.getRowVersioning());
         scrub = checkpoint.getScrub();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
-        checkpoint.getDroppedTableCopiesList().forEach(copies::recordDroppedTables);
+        checkpoint.getGapsList().forEach(copies::recordGap);
         for (StoredCopy storedCopy : checkpoint.getCopiesList()) {
             Copy copy = new Copy(shard, storedCopy);
             copy.state = rules.restoreCopyState(copy.state);

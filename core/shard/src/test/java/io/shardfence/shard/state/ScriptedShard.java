@@ -131,22 +131,22 @@ public final class ScriptedShard {
 
     boolean applyBatch(long copyId, CopyBatch batch) {
         return new RecipientActions(state)
-                .applyRequest(
+                .applyRequest(0,
                         CopyRequest.newBuilder()
                                 .setCopyId(copyId)
                                 .setBatch(batch)
                                 .build(),
-                        false);
+                        RecipientActions.TableRows.IN_FILE);
     }
 
     boolean applyPrepare(long copyId, PrepareMove prepare) {
         return new RecipientActions(state)
-                .applyRequest(
+                .applyRequest(0,
                         CopyRequest.newBuilder()
                                 .setCopyId(copyId)
                                 .setPrepare(prepare)
                                 .build(),
-                        false);
+                        RecipientActions.TableRows.IN_FILE);
     }
 
     void catchUp(long copyId, ScriptedShard donor) {

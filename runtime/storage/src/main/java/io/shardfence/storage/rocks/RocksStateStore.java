@@ -176,6 +176,12 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         threads.writer.submit(() -> flusher.request(() -> threads.runOnLogicThread(onDurable)));
     }
 
+    /** RocksDB syncs the file and the manifest before an ingestion returns. */
+    @Override
+    public void awaitIngestions(Runnable onDurable) {
+        threads.writer.submit(() -> threads.runOnLogicThread(onDurable));
+    }
+
     @Override
     public long getUncommittedByteCount() {
         return overlay.getUncommittedByteCount();

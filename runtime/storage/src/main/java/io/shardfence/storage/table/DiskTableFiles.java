@@ -1,5 +1,6 @@
 package io.shardfence.storage.table;
 
+import io.shardfence.protocol.env.InheritedTable;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.protobuf.ByteString;
@@ -60,7 +61,7 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
 
     private volatile boolean closed;
 
-    /** Recovers the labelled files and deletes the others. Callbacks and failures go to {@code logicExecutor}. An arriving file must leave {@code marginBytes} free. */
+    /** Keeps the intact inherited files and deletes the others. Callbacks and failures go to {@code logicExecutor}. An arriving file must leave {@code marginBytes} free. */
     public DiskTableFiles(Path directory, Executor logicExecutor, LongSupplier marginBytes) {
         this.marginBytes = marginBytes;
         this.directory = directory;
@@ -141,23 +142,6 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     }
 
     @Override
-    protected void saveLabel(LabelledTable file, Consumer<Boolean> onResult) {
-        long id = file.table().getId();
-        submitWrite(id, onResult, () -> {
-            syncPath(getPath(id));
-            Path path = directory.resolve(LabelFileName.format(file));
-            Path previousPath = labelPaths.get(id);
-            if (previousPath == null) {
-                Files.createFile(path);
-            } else {
-                Files.move(previousPath, path);
-            }
-            labelPaths.put(id, path);
-            syncPath(directory);
-        });
-    }
-
-    @Override
     protected void deleteFile(long id) {
         submitInOrder(id, () -> {
             arrivingChecksums.remove(id);
@@ -234,27 +218,19 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
         }
         Set<Path> obsoletePaths = new HashSet<>(paths);
         for (Path path : paths) {
-            LabelledTable file = LabelFileName.parse(path.getFileName().toString());
+            InheritedTable file = InheritedTables.parseLabel(path.getFileName().toString());
             if (file == null) {
                 continue;
             }
             Path tablePath = getPath(file.table().getId());
-            if (tablePath.toFile().length() == file.table().getByteCount() && obsoletePaths.remove(tablePath)) {
+            if (file.table().equals(describeStoredFile(file.table().getId())) && obsoletePaths.remove(tablePath)) {
                 obsoletePaths.remove(path);
                 labelPaths.put(file.table().getId(), path);
-                addRecoveredFile(file);
+                addInheritedFile(file);
             }
         }
         for (Path path : obsoletePaths) {
             Files.delete(path);
-        }
-        // The previous process may have ended between creating a label and syncing it.
-        syncPath(directory);
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
         }
     }
 

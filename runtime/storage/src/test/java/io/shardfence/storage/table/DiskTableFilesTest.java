@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.TableChecksum;
-import io.shardfence.protocol.env.TableFiles.LabelledTable;
-import io.shardfence.protocol.env.TableLabel;
+import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskTableFilesTest {
     private static final long ID = -7;
-    private static final TableLabel LABEL = new TableLabel(3, Long.MIN_VALUE, 9);
 
     private final Random random = new Random(1);
     private final TaskQueue tasks = new TaskQueue();
@@ -53,33 +51,21 @@ class DiskTableFilesTest {
         receiveFile(bytes);
         assertRandomReadsMatch();
         assertThat(verifyFile()).isTrue();
-        assertThat(setLabel(LABEL)).isTrue();
+        writeLabelOfFormat3();
         assertThat(Arrays.equals(Files.readAllBytes(files.getPath(ID)), bytes)).isTrue();
 
         reopenFiles();
         assertRandomReadsMatch();
-        assertThat(files.has(ID)).isFalse();
-        assertThat(verifyFile()).isTrue();
         assertThat(files.has(ID)).isTrue();
+        assertThat(files.listInherited()).containsExactly(new InheritedTable(table, 3, 4, 10));
     }
 
     @Test
-    void onlyTheLatestLabelIsRecovered() {
-        TableLabel laterLabel = new TableLabel(3, 4, 10);
+    void temporaryAndDamagedFilesAreDeletedAtStart() throws IOException {
         receiveFile(bytes);
-        assertThat(List.of(setLabel(LABEL), setLabel(laterLabel), setLabel(laterLabel)))
-                .containsOnly(true);
-        reopenFiles();
-
-        assertThat(files.list()).containsExactly(new LabelledTable(table, laterLabel));
-        assertThat(directory.toFile().list()).hasSize(2);
-    }
-
-    @Test
-    void temporaryAndTornFilesAreDeletedAtStart() throws IOException {
-        receiveFile(bytes);
-        setLabel(LABEL);
-        Files.write(files.getPath(ID), Arrays.copyOf(bytes, 100));
+        writeLabelOfFormat3();
+        bytes[100] ^= 1;
+        Files.write(files.getPath(ID), bytes);
         Files.write(files.getPath(files.generateId()), bytes);
         reopenFiles();
 
@@ -173,8 +159,8 @@ class DiskTableFilesTest {
         return this.<Boolean>awaitResult(callback -> files.verify(ID, callback));
     }
 
-    private boolean setLabel(TableLabel label) {
-        return this.<Boolean>awaitResult(callback -> files.setLabel(ID, label, callback));
+    private void writeLabelOfFormat3() throws IOException {
+        Files.createFile(directory.resolve("%016x-%x-%x-3-4-a.label".formatted(ID, table.getByteCount(), table.getChecksum())));
     }
 
     private void reopenFiles() {

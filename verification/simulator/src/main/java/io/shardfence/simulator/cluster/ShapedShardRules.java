@@ -6,6 +6,9 @@ import io.shardfence.shard.state.ShardRules;
 public class ShapedShardRules extends ShardRules {
     public static final long SHORT_SCRUB_PERIOD_MS = 3_000;
 
+    /** Shorter than most faults, so that copies are often confirmed by a quorum only. */
+    private static final long SHORT_ABSENT_MEMBER_GRACE_MS = 100;
+
     private static final int SMALL_SESSION_FLOOR_COUNT = 2;
 
     private final ClusterShape shape;
@@ -37,6 +40,11 @@ public class ShapedShardRules extends ShardRules {
     @Override
     public int getMaxTableBytes() {
         return hasSmallPages() ? 4 * shape.maxPageBytes() : super.getMaxTableBytes();
+    }
+
+    @Override
+    public long getAbsentMemberGraceMs() {
+        return hasSmallPages() ? SHORT_ABSENT_MEMBER_GRACE_MS : super.getAbsentMemberGraceMs();
     }
 
     @Override

@@ -92,7 +92,7 @@ final class WrongDisks {
     private boolean isRecovered(SimulatedNode node) {
         return !node.getDisk().isCorrupt()
                 && node.isRecovered(cluster.getTopology())
-                && node.getRaftHost().hasAppliedRecoveredLogs();
+                && node.getRaftHost().describeRebuilds().isEmpty();
     }
 
     private Runnable installDisk(SimulatedNode node, FakeDisk disk) {
