@@ -21,11 +21,12 @@ byte crashCount;
 byte diskLossCount;
 byte silenceCount;
 byte fullReplica = NO_REPLICA; /* It never has space for a file. */
+byte writeCount;
 bool compactsLog;
 
 mtype = {
   RowsAreExact,   /* a replica that has applied the confirmation has exactly the rows of the confirmed files */
-  ReplicasCatchUp /* once faults cease, the copy is confirmed and every live replica applies the whole log */
+  ReplicasCatchUp /* once faults cease, every live replica applies the log, and a quorum with space confirms */
 };
 mtype = { RewoundCopyIsConfirmed, ReplicaIsRebuilt, ReplayFindsRows }; /* goals */
 mtype = {
@@ -49,6 +50,7 @@ mtype = {
 #define BATCH 1
 #define REWIND 2
 #define CONFIRMATION 3
+#define WRITE 4 /* of another chunk */
 byte kinds[MAX_INDEX + 1];
 byte ranges[MAX_INDEX + 1]; /* the cursor at which a batch begins, or to which a rewind returns */
 byte lastIndex, baseIndex, rewindIndex, cursor;
@@ -80,6 +82,8 @@ byte each;
 
 /* ---- The leader: StagingQueue and Confirmations ---- */
 
+#define acknowledges(r) (isLive(r) && replicas[r].appliedIndex >= baseIndex)
+#define canLog (!isConfirmed && COUNT_REPLICAS(acknowledges) >= QUORUM)
 inline appendEntry(kind, range) {
   lastIndex++;
   kinds[lastIndex] = kind;
@@ -95,7 +99,7 @@ inline LogBatch() {
 }
 
 /* The gap of a replica that the leader does not await causes no rewind. */
-#define canLogRewind(r) (!isConfirmed && isLive(r) && r != fullReplica && self.gap != NO_GAP \
+#define canLogRewind(r) (canLog && isLive(r) && r != fullReplica && self.gap != NO_GAP \
     && self.appliedIndex >= rewindIndex && !HAS_RACE(gap_is_not_rewound))
 inline LogRewind(r) {
   printf("STEP LogRewind replica=%d\n", r);
@@ -110,7 +114,7 @@ inline LogRewind(r) {
 
 /* The grace period for the third replica may end at any moment. */
 #define isReporter(r) replicas[r].hasReported
-#define canLogConfirmation (!isConfirmed && cursor == fileCount \
+#define canLogConfirmation (canLog && cursor == fileCount \
     && COUNT_REPLICAS(isReporter) >= (HAS_RACE(confirmation_without_quorum) -> 1 : QUORUM))
 inline LogConfirmation() {
   printf("STEP LogConfirmation\n");
@@ -173,12 +177,16 @@ inline CompleteIngestions(r) {
   self.pendingRows = 0
 }
 
-inline Flush(r) {
-  printf("STEP Flush replica=%d\n", r);
+inline saveState(r) {
   self.durableIndex = self.appliedIndex;
   self.durableGap = self.gap;
   self.durableRows = self.rows;
   self.pendingRows = 0
+}
+
+inline Flush(r) {
+  printf("STEP Flush replica=%d\n", r);
+  saveState(r)
 }
 
 inline replaceState(r, newIndex, newRows, newGap) {
@@ -186,7 +194,7 @@ inline replaceState(r, newIndex, newRows, newGap) {
   self.rows = newRows;
   self.gap = newGap;
   self.hasReported = self.hasReported && HAS_RACE(report_outlives_state);
-  Flush(r)
+  saveState(r)
 }
 
 #define releasesEntry(r) \
@@ -246,19 +254,33 @@ inline FallSilent(r) {
 
 /* ---- Drivers ---- */
 
-#define ACTION(guard, effect) d_step { (guard) -> effect; each = 0 }
+/* Merges equivalent states. Once no crash remains, an immediate flush enables every step that a later one would. */
+inline normalize(r) {
+  if
+  :: crashCount == 0 -> saveState(r)
+  :: else
+  fi;
+  self.restartIndex = (self.restartIndex > self.appliedIndex -> self.restartIndex : 0);
+  self.recoveryIndex = (self.recoveryIndex > self.durableIndex -> self.recoveryIndex : 0);
+  self.hasReported = self.hasReported && !isConfirmed
+}
+
+#define ACTION(guard, effect) d_step { (guard) -> effect; FOR_EACH(each, REPLICAS) { normalize(each) }; each = 0 }
+#define canStage(r) (isLive(r) && r != fullReplica)
 #define isCaughtUp(r) (!isLive(r) || replicas[r].appliedIndex == lastIndex)
 
 proctype Leader() {
   do
-  :: ACTION(cursor < fileCount, LogBatch())
+  :: ACTION(canLog && cursor < fileCount, LogBatch())
+  :: ACTION(canLog && writeCount > 0, writeCount--; appendEntry(WRITE, 0))
   :: ACTION(canLogConfirmation, LogConfirmation())
   :: ACTION(compactsLog && COUNT_REPLICAS(releasesEntry) >= QUORUM, baseIndex++)
   :: ACTION(crashCount > 0, CutPower())
   :: ACTION(missedFileCount + crashCount + diskLossCount + silenceCount > 0,
          missedFileCount = 0; crashCount = 0; diskLossCount = 0; silenceCount = 0)
   /* Every step advances an index or uses up a fault, so each run ends here. */
-  :: timeout -> check(ReplicasCatchUp, isConfirmed && COUNT_REPLICAS(isCaughtUp) == REPLICAS)
+  :: timeout -> check(ReplicasCatchUp, (isConfirmed || COUNT_REPLICAS(canStage) < QUORUM)
+         && COUNT_REPLICAS(isCaughtUp) == REPLICAS)
   od
 }
 
@@ -266,6 +288,7 @@ proctype Host(byte r) {
   do
   :: ACTION(nextKind(r) == BATCH && mayHoldFile(r), IngestFile(r))
   :: ACTION(canApplyWithoutFile(r), ApplyWithoutFile(r))
+  :: ACTION(nextKind(r) == WRITE, self.appliedIndex++)
   :: ACTION(nextKind(r) == REWIND, ApplyRewind(r))
   :: ACTION(canApplyConfirmation(r), ApplyConfirmation(r))
   :: ACTION(canReport(r), Report(r))

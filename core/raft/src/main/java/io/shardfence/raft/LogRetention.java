@@ -50,8 +50,8 @@ final class LogRetention {
     void updateNeeds(Leader leader) {
         long allIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndex));
         long liveIndex = Math.min(flushedIndex, leader.getMinimum(Replicator::getUnneededIndexIfLive));
-        long quorumIndex =
-                leader.getQuorumValue(group.applier.hasState() ? getCountedIndex() : 0, Replicator::getDurableStateIndex);
+        long quorumIndex = leader.getQuorumValue(
+                group.applier.hasState() ? getCountedIndex() : 0, Replicator::getDurableStateIndex);
         if (allIndex != needs.getAllIndex()
                 || liveIndex != needs.getLiveIndex()
                 || quorumIndex != needs.getQuorumIndex()) {

@@ -1,11 +1,11 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.MemberHealth;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
@@ -207,14 +207,17 @@ final class RaftGroup implements Replica {
 
     @Override
     public List<MemberHealth> describeMembers() {
-        return leaderRole == null ? List.of() : leaderRole.probes.describeMembers().getMembersList();
+        return leaderRole == null
+                ? List.of()
+                : leaderRole.probes.describeMembers().getMembersList();
     }
 
     @Override
     public boolean areAllVotersUsable() {
         return isLeader()
                 && describeMembers().stream()
-                        .allMatch(member -> !member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE);
+                        .allMatch(
+                                member -> !member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE);
     }
 
     @Override

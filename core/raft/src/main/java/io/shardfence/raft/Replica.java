@@ -1,7 +1,7 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.MemberHealth;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.MemberHealth;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
@@ -109,7 +109,8 @@ final class CopyReceiver implements StagingQueue.Listener {
 
     @Override
     public void onRefused(Arrival arrival) {
-        answerRequest(arrival, CopyReply.newBuilder().setDiskFull(lacksSpace()).setAwaitsMember(staging.awaitsMember()));
+        answerRequest(
+                arrival, CopyReply.newBuilder().setDiskFull(lacksSpace()).setAwaitsMember(staging.awaitsMember()));
     }
 
     @Override

@@ -251,7 +251,9 @@ final class CopySender {
         if (reply.getDiskFull()) {
             return CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_DISK_FULL;
         }
-        return reply.getAwaitsMember() && (source.needsTable(reply.getCursor()) || reply.getCursor().getAwaitsConfirmation())
+        return reply.getAwaitsMember()
+                        && (source.needsTable(reply.getCursor())
+                                || reply.getCursor().getAwaitsConfirmation())
                 ? CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT
                 : CopyWaitReason.COPY_WAIT_REASON_NONE;
     }
@@ -328,7 +330,10 @@ final class CopySender {
         long expectedBytes = cursor.getScanComplete() ? source.estimateChangeBytes(cursor) : copy.getByteCount();
         Runnable release = needsTable
                 ? scheduler.reserveTable(getRecipient())
-                : scheduler.reserveWindow(cursor.getAwaitsConfirmation() ? 0 : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
+                : scheduler.reserveWindow(
+                        cursor.getAwaitsConfirmation()
+                                ? 0
+                                : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
         buildRelease = release;
         long changeCount = copy.getChangeCount();
         source.buildBatch(cursor, maxBytes, batch -> {

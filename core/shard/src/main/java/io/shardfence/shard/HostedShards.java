@@ -1,8 +1,8 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
-import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;

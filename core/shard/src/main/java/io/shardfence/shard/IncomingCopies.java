@@ -34,7 +34,8 @@ final class IncomingCopies {
 
     /** Returns false to pause applying: for a read of the local store, or until a snapshot replaces an incomplete state. */
     boolean prepareRequest(CopyRequest request) {
-        if (!actions.needsTable(request) || tables.holdsTable(request.getBatch().getTable().getId())) {
+        if (!actions.needsTable(request)
+                || tables.holdsTable(request.getBatch().getTable().getId())) {
             tableRows = TableRows.IN_FILE;
         } else if (tableRows == null) {
             actions.locateTableRows(request, result -> {
@@ -44,7 +45,10 @@ final class IncomingCopies {
             return false;
         }
         if (actions.confirmsIncompleteCopy(request, tableRows)) {
-            LOG.warn("shard={} needs a snapshot, because it missed a table file of the confirmed copy={}", request.getRecipient(), request.getCopyId());
+            LOG.warn(
+                    "shard={} needs a snapshot, because it missed a table file of the confirmed copy={}",
+                    request.getRecipient(),
+                    request.getCopyId());
             server.env().tracer().hitProbe(ShardProbe.GAP_MET_CONFIRMATION);
             replica.requestRebuild();
             return false;

@@ -39,7 +39,8 @@ final class Proposals {
     }
 
     boolean hasUnappliedRequest(long copyId) {
-        return unapplied.stream().anyMatch(proposal -> proposal.entry().getCopy().getCopyId() == copyId);
+        return unapplied.stream()
+                .anyMatch(proposal -> proposal.entry().getCopy().getCopyId() == copyId);
     }
 
     void abandonAll() {

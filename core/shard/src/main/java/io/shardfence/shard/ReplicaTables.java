@@ -1,7 +1,7 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.InheritedTable;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
@@ -40,7 +40,8 @@ final class ReplicaTables {
         if (table == null) {
             return TableState.TABLE_STATE_PENDING;
         }
-        boolean isLost = table.state == TableState.TABLE_STATE_HELD && !server.tableFiles().has(tableId);
+        boolean isLost = table.state == TableState.TABLE_STATE_HELD
+                && !server.tableFiles().has(tableId);
         return isLost ? TableState.TABLE_STATE_FAILED : table.state;
     }
 
@@ -138,8 +139,10 @@ final class ReplicaTables {
     }
 
     private void sendReply(int peer, long tableId) {
-        TableReply.Builder reply =
-                TableReply.newBuilder().setShard(state.getShard()).setTableId(tableId).setState(getState(tableId));
+        TableReply.Builder reply = TableReply.newBuilder()
+                .setShard(state.getShard())
+                .setTableId(tableId)
+                .setState(getState(tableId));
         server.send(peer, Lane.DATA, Envelope.newBuilder().setTableReply(reply));
     }
 

@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
@@ -25,6 +24,7 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.protocol.wire.Topology;

@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.StagingReport;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -15,6 +14,7 @@ import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.raft.Replica;

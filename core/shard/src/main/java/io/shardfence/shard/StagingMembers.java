@@ -54,7 +54,8 @@ final class StagingMembers {
         return switch (member.getState()) {
             case REPLICA_STATE_USABLE, REPLICA_STATE_LAGGING -> false;
             case REPLICA_STATE_DISK_FULL -> !member.getVoter();
-            case REPLICA_STATE_RECEIVING_SNAPSHOT -> member.getRebuild().getWait() == RebuildWait.REBUILD_WAIT_DISK_SPACE;
+            case REPLICA_STATE_RECEIVING_SNAPSHOT ->
+                member.getRebuild().getWait() == RebuildWait.REBUILD_WAIT_DISK_SPACE;
             default -> true;
         };
     }

@@ -106,10 +106,12 @@ final class StagingQueue {
             pollTimeMs = nowMs + POLL_INTERVAL_MS;
             advanceQueue(true);
         }
-        if (!queue.isEmpty() && nowMs - Math.max(diskProbeTimeMs, queue.get(0).arrival.timeMs()) >= DISK_PROBE_INTERVAL_MS) {
+        if (!queue.isEmpty()
+                && nowMs - Math.max(diskProbeTimeMs, queue.get(0).arrival.timeMs()) >= DISK_PROBE_INTERVAL_MS) {
             // Only a log write reveals that a member's disk hangs, and an idle shard has none.
             diskProbeTimeMs = nowMs;
-            proposals.proposeEntry(ShardEntry.newBuilder().setCopy(CopyRequest.getDefaultInstance()), Proposals.Listener.NONE);
+            proposals.proposeEntry(
+                    ShardEntry.newBuilder().setCopy(CopyRequest.getDefaultInstance()), Proposals.Listener.NONE);
         }
     }
 
@@ -128,7 +130,8 @@ final class StagingQueue {
             refuseAll();
         }
         List<Integer> nodes = status.presentNodes();
-        boolean diskFull = queue.stream().anyMatch(queued -> queued.staging != null && queued.staging.lacksSpaceOn(nodes));
+        boolean diskFull =
+                queue.stream().anyMatch(queued -> queued.staging != null && queued.staging.lacksSpaceOn(nodes));
         // A copy's batches enter the log in order.
         var waitingCopyIds = new LongLinkedOpenHashSet();
         int stagingCount = 0;
@@ -136,7 +139,10 @@ final class StagingQueue {
             Queued queued = iterator.next();
             CopyBatch batch = queued.arrival.request().getBatch();
             Copy copy = state.getCopies().findById(queued.arrival.request().getCopyId());
-            if (copy == null || copy.hasScannedPast(batch.getFrom()) || queued.hasFailed() || (!waitingCopyIds.contains(copy.getId()) && lacksPredecessor(copy, batch))) {
+            if (copy == null
+                    || copy.hasScannedPast(batch.getFrom())
+                    || queued.hasFailed()
+                    || (!waitingCopyIds.contains(copy.getId()) && lacksPredecessor(copy, batch))) {
                 iterator.remove();
                 listener.onRefused(queued.arrival);
                 continue;

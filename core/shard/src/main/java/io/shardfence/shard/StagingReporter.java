@@ -59,7 +59,8 @@ final class StagingReporter {
             }
         }
         if (report.getCopiesCount() > 0) {
-            report.setShard(state.getShard()).setIncarnation(replica.getIncarnation(server.env().nodeId()));
+            report.setShard(state.getShard())
+                    .setIncarnation(replica.getIncarnation(server.env().nodeId()));
             server.send(replica.getLeader(), Lane.DATA, Envelope.newBuilder().setStagingReport(report));
         }
     }
@@ -77,6 +78,8 @@ final class StagingReporter {
     }
 
     private static StagedCopy.Builder describeCopy(Copy copy) {
-        return StagedCopy.newBuilder().setCopyId(copy.getId()).setRewindIndex(copy.getCursor().getRewindIndex());
+        return StagedCopy.newBuilder()
+                .setCopyId(copy.getId())
+                .setRewindIndex(copy.getCursor().getRewindIndex());
     }
 }

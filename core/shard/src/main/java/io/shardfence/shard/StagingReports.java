@@ -31,7 +31,9 @@ final class StagingReports {
     boolean canConfirm(Copy copy, List<Integer> presentNodes) {
         List<Integer> voters = replica.getVoters();
         return presentNodes.stream().allMatch(node -> storesCopy(node, copy))
-                && server.rules().isConfirmationQuorum(voters.stream().filter(presentNodes::contains).count(), voters.size());
+                && server.rules()
+                        .isConfirmationQuorum(
+                                voters.stream().filter(presentNodes::contains).count(), voters.size());
     }
 
     private boolean storesCopy(int node, Copy copy) {
@@ -39,6 +41,7 @@ final class StagingReports {
         return received != null
                 && server.getNowMs() - received.timeMs() < MAX_REPORT_AGE_MS
                 && received.report().getIncarnation() >= replica.getIncarnation(node)
-                && received.report().getCopiesList().stream().anyMatch(staged -> copy.isCurrent(staged) && !staged.hasGap());
+                && received.report().getCopiesList().stream()
+                        .anyMatch(staged -> copy.isCurrent(staged) && !staged.hasGap());
     }
 }

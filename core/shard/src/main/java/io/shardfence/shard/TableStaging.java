@@ -24,7 +24,8 @@ final class TableStaging {
     private final TableRequest request;
     private final Map<Integer, TableState> peerStates = new TreeMap<>();
 
-    TableStaging(ServerContext server, ReplicaTables tables, long appliedIndex, int donorNode, CopyRequest copyRequest) {
+    TableStaging(
+            ServerContext server, ReplicaTables tables, long appliedIndex, int donorNode, CopyRequest copyRequest) {
         this.server = server;
         this.tables = tables;
         this.donorNode = donorNode;
@@ -50,7 +51,10 @@ final class TableStaging {
             List<Integer> sources = node == donorNode
                     ? List.of(donorNode, self)
                     : Stream.of(previous, self, donorNode).distinct().toList();
-            server.send(node, Lane.DATA, Envelope.newBuilder().setTableRequest(request.toBuilder().addAllSources(sources)));
+            server.send(
+                    node,
+                    Lane.DATA,
+                    Envelope.newBuilder().setTableRequest(request.toBuilder().addAllSources(sources)));
             previous = node;
         }
     }

@@ -1,15 +1,15 @@
 package io.shardfence.shard;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.shardfence.protocol.wire.ReplicaState;
-import io.shardfence.protocol.wire.MemberHealth;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Stands in for Raft on node 1. The test decides which proposals commit and which reads are confirmed. */
 final class ScriptedReplica implements Replica {

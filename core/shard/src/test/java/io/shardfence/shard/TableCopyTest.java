@@ -1,8 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.ReplicaState;
-import io.shardfence.protocol.wire.StagingReport;
-import io.shardfence.protocol.wire.StagedCopy;
 import static io.shardfence.shard.ScriptedServer.PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,17 +7,20 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.StagedCopy;
+import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TableReply;
-import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.TableState;
-import io.shardfence.shard.state.ShardRules;
 import io.shardfence.shard.state.ScriptedShard;
+import io.shardfence.shard.state.ShardRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +31,8 @@ class TableCopyTest {
     private static final int CHUNK_COUNT = 4;
     private static final long COPY_ID = 1;
     private static final int THIRD = PEER + 1;
-    private static final TableFile ABSENT_TABLE = TableFile.newBuilder().setId(7).setByteCount(1).build();
+    private static final TableFile ABSENT_TABLE =
+            TableFile.newBuilder().setId(7).setByteCount(1).build();
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedReplica replica = new ScriptedReplica();
@@ -42,8 +43,9 @@ class TableCopyTest {
     void beginCopy() {
         replica.voters = List.of(1, PEER, THIRD);
         server.scheduler.repeat(20, () -> {
-            shard.onTick(server.scheduler.getNowMs());
-            server.drainMessages(Envelope::hasStagingReport).forEach(message -> shard.onStagingReport(1, message.getStagingReport()));
+            shard.onTick(server.context.getNowMs());
+            server.drainMessages(Envelope::hasStagingReport)
+                    .forEach(message -> shard.onStagingReport(1, message.getStagingReport()));
             replica.commitProposals(shard);
         });
         applyDirective(true);
@@ -69,7 +71,10 @@ class TableCopyTest {
 
         replyForTable(PEER, table, TableState.TABLE_STATE_NO_SPACE);
 
-        assertThat(server.takeMessage(message -> message.getCopyReply().getDiskFull()).getCopyReply().getPending()).isTrue();
+        assertThat(server.takeMessage(message -> message.getCopyReply().getDiskFull())
+                        .getCopyReply()
+                        .getPending())
+                .isTrue();
     }
 
     @Test
@@ -77,7 +82,8 @@ class TableCopyTest {
         shard.onCopyRequest(PEER, createRequest(ABSENT_TABLE));
         server.scheduler.runFor(30_000);
 
-        CopyReply reply = server.takeMessage(message -> message.getCopyReply().hasCursor()).getCopyReply();
+        CopyReply reply = server.takeMessage(message -> message.getCopyReply().hasCursor())
+                .getCopyReply();
 
         assertThat(reply.getAccepted()).isFalse();
         assertThat(reply.getCursor()).isEqualTo(CopyCursor.getDefaultInstance());
@@ -105,11 +111,17 @@ class TableCopyTest {
     @Test
     void confirmationThatOvertakesTheLastFileIsRefused() {
         CopyRequest.Builder request = createConfirmation().toBuilder();
-        request.getBatchBuilder().setFrom(createRequest(ABSENT_TABLE).getBatch().getTo()).getToBuilder().setUsesTables(true);
+        request.getBatchBuilder()
+                .setFrom(createRequest(ABSENT_TABLE).getBatch().getTo())
+                .getToBuilder()
+                .setUsesTables(true);
 
         shard.onCopyRequest(PEER, request.build());
 
-        assertThat(server.takeMessage(message -> message.getCopyReply().hasCursor()).getCopyReply().getAccepted()).isFalse();
+        assertThat(server.takeMessage(message -> message.getCopyReply().hasCursor())
+                        .getCopyReply()
+                        .getAccepted())
+                .isFalse();
     }
 
     @Test
@@ -228,7 +240,8 @@ class TableCopyTest {
     }
 
     private void logRequest(CopyRequest request) {
-        replica.proposals.add(new ScriptedReplica.Entry(ShardEntry.newBuilder().setCopy(request).build().toByteString(), null));
+        replica.proposals.add(new ScriptedReplica.Entry(
+                ShardEntry.newBuilder().setCopy(request).build().toByteString(), null));
         server.scheduler.runFor(100);
     }
 
@@ -260,19 +273,28 @@ class TableCopyTest {
     }
 
     private CopyRequest createRequest(TableFile table) {
-        return createRequest(CopyBatch.newBuilder().setTable(table).setTo(getCursor().toBuilder().setAwaitsConfirmation(true).setUsesTables(true)));
+        return createRequest(CopyBatch.newBuilder()
+                .setTable(table)
+                .setTo(getCursor().toBuilder().setAwaitsConfirmation(true).setUsesTables(true)));
     }
 
     private CopyRequest createRequest(CopyBatch.Builder batch) {
-        return CopyRequest.newBuilder().setRecipient(1).setCopyId(COPY_ID).setBatch(batch.setFrom(getCursor())).build();
+        return CopyRequest.newBuilder()
+                .setRecipient(1)
+                .setCopyId(COPY_ID)
+                .setBatch(batch.setFrom(getCursor()))
+                .build();
     }
 
     private CopyRequest createConfirmation() {
-        return createRequest(CopyBatch.newBuilder().setTo(getCursor().toBuilder().clearAwaitsConfirmation().setScanComplete(true)));
+        return createRequest(CopyBatch.newBuilder()
+                .setTo(getCursor().toBuilder().clearAwaitsConfirmation().setScanComplete(true)));
     }
 
     private StagedCopy.Builder describeCopy() {
-        return StagedCopy.newBuilder().setCopyId(COPY_ID).setRewindIndex(getCursor().getRewindIndex());
+        return StagedCopy.newBuilder()
+                .setCopyId(COPY_ID)
+                .setRewindIndex(getCursor().getRewindIndex());
     }
 
     private void reportCopy(int peer, StagedCopy.Builder staged) {
@@ -282,7 +304,12 @@ class TableCopyTest {
 
     private void replyForTable(int peer, TableFile table, TableState state) {
         server.scheduler.runFor(100);
-        shard.onTableReply(peer, TableReply.newBuilder().setTableId(table.getId()).setState(state).build());
+        shard.onTableReply(
+                peer,
+                TableReply.newBuilder()
+                        .setTableId(table.getId())
+                        .setState(state)
+                        .build());
         server.scheduler.runFor(100);
     }
 

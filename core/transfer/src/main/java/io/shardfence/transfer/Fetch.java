@@ -1,7 +1,6 @@
 package io.shardfence.transfer;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One caller's interest in a table file. Fetches of the same file share the transfer. */
 public final class Fetch {

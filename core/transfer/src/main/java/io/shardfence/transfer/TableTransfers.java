@@ -7,7 +7,6 @@ import io.shardfence.protocol.wire.TransferMessage;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves table files between nodes. A node serves every file that it holds or is still receiving, so replicas that each
@@ -44,8 +43,7 @@ public final class TableTransfers {
      *
      * @param sources in order of preference; the local node is ignored
      */
-    public Fetch fetchTable(
-            TableFile table, List<Integer> sources, FetchListener listener) {
+    public Fetch fetchTable(TableFile table, List<Integer> sources, FetchListener listener) {
         if (table.getByteCount() <= 0) {
             throw new IllegalArgumentException("byte_count must be positive, but is " + table.getByteCount());
         }

@@ -112,9 +112,7 @@ public final class TransferBenchmark {
             for (TableFile table : tables) {
                 Completion completion = new Completion();
                 completions.add(completion);
-                node.runtime()
-                        .execute(
-                                () -> node.transfers().fetchTable(table, sources, completion));
+                node.runtime().execute(() -> node.transfers().fetchTable(table, sources, completion));
             }
         }
         completions.forEach(Completion::join);

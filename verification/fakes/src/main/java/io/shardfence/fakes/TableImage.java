@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.random.RandomGenerator;
 
 /** The table files on a {@link FakeDisk}. */
 final class TableImage {

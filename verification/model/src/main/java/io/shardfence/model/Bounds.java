@@ -46,10 +46,11 @@ enum Bounds {
                     + " maxCampaigns = 1; campaigners = 6"),
     LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
     REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true"),
-    COMMITTED_FILES(TABLES, "maxDiskLosses = 1"),
-    DROPPED_FILES(TABLES, "commitsCopy = false; dropsCopy = true; fileCount = 1; maxDiskLosses = 1; maxCrashes = 2"),
-    TWO_DONOR_LEADERS(TABLES, "hasTwoDonorLeaders = true"),
-    REPLACED_HOLDERS(TABLES, "commitsCopy = false; maxCrashes = 0; maxReplacements = 2; maxDiskLosses = 1"),
+    MISSED_FILES(TABLES, "missedFileCount = 2"),
+    REPLAYED_FILES(TABLES, "fileCount = 1; missedFileCount = 1; crashCount = 1"),
+    TWO_LOST_DISKS(TABLES, "fileCount = 1; missedFileCount = 2; diskLossCount = 2"),
+    SILENT_RECIPIENT(TABLES, "missedFileCount = 1; silenceCount = 1; writeCount = 1; compactsLog = true"),
+    FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
@@ -63,7 +64,7 @@ enum Bounds {
     DEEP_MEMBERSHIP(
             RECOVERY_WITH_FOUR_NODES, "changesMembership = true; maxProposals = 2; maxTerm = 3; maxCampaigns = 2"),
     DEEP_LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 1; maxIndex = 3; maxCrashes = 0"),
-    DEEP_FILES(TABLES, "dropsCopy = true; maxDiskLosses = 1"),
+    DEEP_FILES(TABLES, "missedFileCount = 1; crashCount = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),
     DEEP_FIVE_VOTERS(RECOVERY_WITH_FIVE_NODES, "initialVoters = 31; maxTerm = 2; maxCampaigns = 1; lowersFloor = true");
 

@@ -58,26 +58,26 @@ public enum Race implements KnownRace {
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "A replica without state counts as flushed."),
     REBUILD_ENDS_AT_OFFER(
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "An emptied disk counts as caught up without a state."),
-    FILE_LOGGED_WITHOUT_QUORUM(
-            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "The log names a file that one replica holds."),
-    UNSYNCED_FILE_COUNTS(
-            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A replica counts as a holder before it has synced."),
-    FILE_ID_NAMES_RANGE(Bounds.TWO_DONOR_LEADERS, "RowsAreExact", "Two donor leaders give different files one id."),
-    REFUSED_FILE_IS_INGESTED(
-            Bounds.TWO_DONOR_LEADERS, "RowsAreExact", "A batch is ingested before its cursor is checked."),
-    FILE_DELETED_BEFORE_FLUSH(
-            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A file is deleted before its entry is durable."),
-    VOLATILE_DROP_DELETES_FILE(
-            Bounds.DROPPED_FILES, "ReplicasCatchUp", "A file is deleted before its copy's drop is durable."),
-    UNKNOWN_COPY_DELETES_FILE(
-            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A lagging replica deletes the files of a new copy."),
-    ABSENT_COPY_COUNTS_AS_DROPPED(Bounds.COMMITTED_FILES, "RowsAreExact", "A peer calls a committed copy dropped."),
-    DROP_SPARES_SKIPPED_RANGE(
-            Bounds.DROPPED_FILES, "RowsAreExact", "A drop deletes only the rows known to be ingested."),
-    REBUILD_ON_FIRST_ANSWER(
-            Bounds.COMMITTED_FILES, "ReplicasCatchUp", "A replica discards its state while a peer has the file."),
-    REPLACEMENT_LACKS_FILE(
-            Bounds.REPLACED_HOLDERS, "ReplicasCatchUp", "A holder leaves before its successor has applied the file."),
+    ENTRY_WAITS_FOR_FILE(Bounds.MISSED_FILES, "ReplicasCatchUp", "A replica that lacks a table file stops applying."),
+    REPLAY_IGNORES_STORED_ROWS(
+            Bounds.REPLAYED_FILES, "ReplicasCatchUp", "A replayed batch is a gap although its file was ingested."),
+    REPORT_BEFORE_INGESTION(
+            Bounds.REPLAYED_FILES, "ReplicasCatchUp", "A replica reports a copy before its ingestions are durable."),
+    REPORT_BEFORE_REWIND_FLUSH(
+            Bounds.REPLAYED_FILES, "ReplicasCatchUp", "A replica reports a copy before its rewind is flushed."),
+    REPORT_OUTLIVES_STATE(
+            Bounds.TWO_LOST_DISKS, "ReplicasCatchUp", "A report counts after its replica has lost its state."),
+    REPORT_OUTLIVES_REWIND(
+            Bounds.REPLAYED_FILES, "ReplicasCatchUp", "A report counts for files that a rewind has replaced."),
+    CONFIRMATION_WITHOUT_QUORUM(Bounds.TWO_LOST_DISKS, "ReplicasCatchUp", "One report confirms a copy."),
+    GAP_IS_NOT_REWOUND(Bounds.MISSED_FILES, "ReplicasCatchUp", "The leader ignores the gaps of its members."),
+    REWIND_KEEPS_ROWS(Bounds.MISSED_FILES, "RowsAreExact", "A rewind leaves the rows of the replaced files."),
+    GAP_PASSES_CONFIRMATION(Bounds.MISSED_FILES, "RowsAreExact", "A replica with a gap applies the confirmation."),
+    SNAPSHOT_OMITS_GAP(
+            Bounds.SILENT_RECIPIENT, "RowsAreExact", "A snapshot of an incomplete copy arrives as a complete one."),
+    GAP_PREVENTS_SNAPSHOT(
+            Bounds.SILENT_RECIPIENT, "ReplicasCatchUp", "A replica with an unconfirmed gap offers no snapshot."),
+    GAP_COUNTS_AS_FLUSH(Bounds.SILENT_RECIPIENT, "ReplicasCatchUp", "A state with a gap lets the log be discarded."),
     STALE_TARGET_APPLIES(Bounds.STALE_TOPOLOGIES, "MembersAreHosted", "A shard leader follows an outdated topology."),
     UNVERSIONED_CONVERGENCE(
             Bounds.STALE_TOPOLOGIES, "MembersAreHosted", "A replica change ends without an entry of its version."),

@@ -28,7 +28,8 @@ final class WaitReasons {
                     case COPY_WAIT_REASON_THROTTLED -> THROTTLE;
                     case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE ->
                         "shard " + recipient + ", which shard " + donor + " cannot reach";
-                    case COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT -> "a replica of shard " + recipient + " that is absent or being rebuilt";
+                    case COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT ->
+                        "a replica of shard " + recipient + " that is absent or being rebuilt";
                     case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> "disk space on shard " + recipient;
                     case COPY_WAIT_REASON_DONOR_DISK_FULL -> "disk space on the server that leads shard " + donor;
                     case COPY_WAIT_REASON_HOT_ROWS ->

@@ -1,12 +1,12 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.StoredCopy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,9 @@ public final class Copy {
 
     /** Returns whether {@code staged} describes this copy, and no rewind or confirmation has been applied since. */
     public boolean isCurrent(StagedCopy staged) {
-        return staged.getCopyId() == getId() && staged.getRewindIndex() == cursor.getRewindIndex() && !cursor.getScanComplete();
+        return staged.getCopyId() == getId()
+                && staged.getRewindIndex() == cursor.getRewindIndex()
+                && !cursor.getScanComplete();
     }
 
     /** Returns whether the recipient can never again apply a batch of the scan that begins at {@code from}. */

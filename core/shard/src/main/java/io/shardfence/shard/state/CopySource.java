@@ -121,7 +121,8 @@ public final class CopySource {
         };
         RecentChanges recent = copy.recentChanges;
         if (from.getAwaitsConfirmation()) {
-            onBuilt.accept(CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
+            onBuilt.accept(
+                    CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
         } else if (!from.getScanComplete()) {
             scanRows(from, maxBytes, onBuilt);
         } else if (!from.getDeleteCursor().isEmpty()) {

@@ -1,21 +1,21 @@
 package io.shardfence.shard.state;
 
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.List;
-import io.shardfence.protocol.env.StoreSnapshot;
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.protocol.wire.StagedCopy;
+import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyGap;
-import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.StagedCopy;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,8 @@ public final class RecipientActions {
      */
     public void locateTableRows(CopyRequest request, Consumer<TableRows> onResult) {
         Copy copy = Objects.requireNonNull(state.copies.findById(request.getCopyId()));
-        KeyRange range = getStagedRange(copy, request.getBatch().getFrom(), request.getBatch().getTo());
+        KeyRange range = getStagedRange(
+                copy, request.getBatch().getFrom(), request.getBatch().getTo());
         cancelRead();
         StoreSnapshot snapshot = state.store.openSnapshot(range);
         openSnapshot = snapshot;
@@ -79,7 +80,8 @@ public final class RecipientActions {
     public boolean confirmsIncompleteCopy(CopyRequest request, TableRows tableRows) {
         Copy copy = state.copies.findById(request.getCopyId());
         return copy != null
-                && (state.copies.findGap(copy.getId()) != null || (request.getBatch().hasTable() && tableRows == TableRows.MISSING))
+                && (state.copies.findGap(copy.getId()) != null
+                        || (request.getBatch().hasTable() && tableRows == TableRows.MISSING))
                 && request.getBatch().getTo().getScanComplete()
                 && acceptsBatch(copy, request.getBatch());
     }
@@ -92,10 +94,15 @@ public final class RecipientActions {
         }
         state.env.tracer().hitProbe(ShardProbe.COPY_REWOUND);
         CopyGap gap = staged.getGap();
-        LOG.info("shard={} copy={} repeats {} bytes, because a replica missed a table file", state.shard, copy.getId(), copy.byteCount - gap.getByteCount());
+        LOG.info(
+                "shard={} copy={} repeats {} bytes, because a replica missed a table file",
+                state.shard,
+                copy.getId(),
+                copy.byteCount - gap.getByteCount());
         KeyRange range = getStagedRange(copy, gap.getCursor(), CopyCursor.getDefaultInstance());
         state.store.deleteRange(range.start(), range.end());
-        int firstChunk = state.getSpace().getChunk(gap.getCursor().getScanCursor().getPosition());
+        int firstChunk =
+                state.getSpace().getChunk(gap.getCursor().getScanCursor().getPosition());
         for (ChunkRange chunks : copy.ranges) {
             if (chunks.getEnd() > firstChunk) {
                 state.samples.clear(Math.max(firstChunk, chunks.getStart()), chunks.getEnd());
@@ -175,7 +182,8 @@ public final class RecipientActions {
         KeyRange rest = StoreKeys.encodeRange(StoreKeys.ROW, storageId, from.getScanCursor(), -1);
         RowCursor end = to.getScanCursor();
         return to.hasScanCursor()
-                ? new KeyRange(rest.start(), StoreKeys.encodeKey(StoreKeys.ROW, storageId, end.getPosition(), end.getKey()))
+                ? new KeyRange(
+                        rest.start(), StoreKeys.encodeKey(StoreKeys.ROW, storageId, end.getPosition(), end.getKey()))
                 : rest;
     }
 

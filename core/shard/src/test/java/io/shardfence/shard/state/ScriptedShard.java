@@ -131,7 +131,8 @@ public final class ScriptedShard {
 
     boolean applyBatch(long copyId, CopyBatch batch) {
         return new RecipientActions(state)
-                .applyRequest(0,
+                .applyRequest(
+                        0,
                         CopyRequest.newBuilder()
                                 .setCopyId(copyId)
                                 .setBatch(batch)
@@ -141,7 +142,8 @@ public final class ScriptedShard {
 
     boolean applyPrepare(long copyId, PrepareMove prepare) {
         return new RecipientActions(state)
-                .applyRequest(0,
+                .applyRequest(
+                        0,
                         CopyRequest.newBuilder()
                                 .setCopyId(copyId)
                                 .setPrepare(prepare)

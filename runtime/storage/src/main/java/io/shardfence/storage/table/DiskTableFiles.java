@@ -1,18 +1,15 @@
 package io.shardfence.storage.table;
 
-import io.shardfence.protocol.env.InheritedTable;
-import static java.nio.file.StandardOpenOption.READ;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.TableChecksum;
+import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

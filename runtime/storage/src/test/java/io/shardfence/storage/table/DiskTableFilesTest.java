@@ -69,7 +69,7 @@ class DiskTableFilesTest {
         Files.write(files.getPath(files.generateId()), bytes);
         reopenFiles();
 
-        assertThat(files.list()).isEmpty();
+        assertThat(files.listInherited()).isEmpty();
         assertThat(directory).isEmptyDirectory();
     }
 
@@ -160,7 +160,8 @@ class DiskTableFilesTest {
     }
 
     private void writeLabelOfFormat3() throws IOException {
-        Files.createFile(directory.resolve("%016x-%x-%x-3-4-a.label".formatted(ID, table.getByteCount(), table.getChecksum())));
+        Files.createFile(
+                directory.resolve("%016x-%x-%x-3-4-a.label".formatted(ID, table.getByteCount(), table.getChecksum())));
     }
 
     private void reopenFiles() {
