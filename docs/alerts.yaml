@@ -48,6 +48,10 @@ groups:
         for: 15m
         annotations:
           summary: Replicas differ without a majority, or a damaged one gets no snapshot. `shardfence scrub status` names them.
+      - alert: ShardfenceReplicasDiffered
+        expr: shardfence_scrub_saved_files > 0
+        annotations:
+          summary: Replicas held different rows, and each has saved its own. `shardfence scrub status` names the files to compare and delete.
       - alert: ShardfenceScrubOverdue
         expr: shardfence_scrub_age_seconds > 10 * 86400
         annotations:

@@ -43,7 +43,7 @@ final class ScrubDriver {
     private long nextActionMs = Long.MIN_VALUE;
     private int pageCount;
 
-    private record Step(long index, ScrubProgress progress, List<Integer> voters, Map<Integer, ScrubDigest> digests) {}
+    private record Step(long index, ScrubProgress progress, List<Integer> voters, Map<Integer, ScrubMessage> answers) {}
 
     ScrubDriver(ServerContext server, ShardState state, Replica replica, Proposals proposals, ScrubReader reader) {
         this.server = server;
@@ -68,7 +68,7 @@ final class ScrubDriver {
             proposeStep();
         } else if (!step.voters().equals(replica.getVoters())) {
             abandonStep();
-        } else if (step.digests().size() == step.voters().size()) {
+        } else if (step.answers().size() == step.voters().size()) {
             proposeResult(step);
         } else {
             requestDigests(step);
@@ -80,8 +80,8 @@ final class ScrubDriver {
             return;
         }
         if (answer.hasDigest()) {
-            step.digests().put(node, answer.getDigest());
-            if (step.digests().size() == step.voters().size()) {
+            step.answers().put(node, answer);
+            if (step.answers().size() == step.voters().size()) {
                 nextActionMs = Long.MIN_VALUE;
             }
         } else {
@@ -118,7 +118,12 @@ final class ScrubDriver {
                 .setFrom(progress.getCursor())
                 .setPageCount(pageCount)
                 .setPageBytes(server.rules().getMaxPageBytes())
-                .setExtentCount(MAX_EXTENT_COUNT);
+                .setExtentCount(MAX_EXTENT_COUNT)
+                .setSavesRows(progress.getFoundDifference());
+        if (progress.hasDifferenceEnd()) {
+            // The additional page lets rows that have grown reach the end, so that all files cover the same range.
+            entry.setEnd(progress.getDifferenceEnd()).setPageCount(pageCount + 1);
+        }
         proposeEntry(
                 ShardEntry.newBuilder().setScrubStep(entry),
                 () -> step = new Step(replica.getAppliedIndex(), progress, replica.getVoters(), new TreeMap<>()));
@@ -132,6 +137,8 @@ final class ScrubDriver {
                 .setCursor(RowCursor.getDefaultInstance())
                 .setStartTimeUs(getWallTimeUs())
                 .setByteCount(0)
+                .clearFoundDifference()
+                .clearDifferenceEnd()
                 .setConflictCount(0)
                 .setCompletedConflictCount(Math.max(last.getCompletedConflictCount(), last.getConflictCount()))
                 .build();
@@ -144,7 +151,7 @@ final class ScrubDriver {
                 .setIndex(running.index())
                 .setRequest(true);
         running.voters().stream()
-                .filter(node -> node != self && !running.digests().containsKey(node))
+                .filter(node -> node != self && !running.answers().containsKey(node))
                 .forEach(node ->
                         server.send(node, Lane.DATA, Envelope.newBuilder().setScrub(request)));
         ScrubMessage answer = reader.findAnswer(running.index(), replica.getAppliedIndex());
@@ -156,29 +163,30 @@ final class ScrubDriver {
     private void proposeResult(Step finished) {
         step = null;
         pageCount = Math.min(server.rules().getScrubPageCount(), 2 * pageCount);
-        Map<Integer, ScrubDigest> digests = finished.digests();
-        ScrubDigest commonest = Collections.max(
-                digests.values(), Comparator.comparingInt(digest -> Collections.frequency(digests.values(), digest)));
-        List<Integer> minority = digests.keySet().stream()
-                .filter(node -> !commonest.equals(digests.get(node)))
-                .toList();
-        ScrubProgress.Builder progress = finished.progress().toBuilder();
-        ScrubResult.Builder result = ScrubResult.newBuilder();
-        if (minority.isEmpty()) {
+        ScrubVote vote = new ScrubVote(finished.answers());
+        ScrubDigest shortest = vote.getShortestDigest();
+        ScrubProgress.Builder progress = finished.progress().toBuilder().clearFoundDifference().clearDifferenceEnd();
+        ScrubResult.Builder result = ScrubResult.newBuilder().addAllOutvotedNodes(vote.listOutvotedNodes());
+        if (vote.isUnanimous()) {
             server.env().tracer().hitProbe(ShardProbe.SCRUB_STEP_AGREED);
-            advancePass(progress, commonest);
-        } else if (digests.size() - minority.size() >= Groups.getQuorumSize(digests.size())) {
+            advancePass(progress, shortest);
+        } else if (!finished.progress().getFoundDifference()) {
+            progress.setFoundDifference(true);
+            if (shortest.hasNext()) {
+                progress.setDifferenceEnd(shortest.getNext());
+            }
+        } else if (result.getOutvotedNodesCount() > 0) {
             // The cursor stays, so the step is repeated with the rebuilt replicas.
-            result.addAllOutvotedNodes(minority);
-            progress.setOutvotedCount(progress.getOutvotedCount() + minority.size());
+            progress.setOutvotedCount(progress.getOutvotedCount() + result.getOutvotedNodesCount());
         } else {
             LOG.error(
-                    "shard={} has replicas that differ after position {}, without a majority; nothing is discarded",
+                    "shard={} has replicas that differ after position {}, without a majority of independent replicas or"
+                            + " without space to save the rows; nothing is discarded",
                     state.getShard(),
                     HexFormat.of().toHexDigits(progress.getCursor().getPosition()));
             progress.setConflictCount(progress.getConflictCount() + 1)
                     .setConflictPosition(progress.getCursor().getPosition());
-            advancePass(progress, commonest);
+            advancePass(progress, shortest);
         }
         proposeEntry(ShardEntry.newBuilder().setScrubResult(result.setProgress(progress)), () -> {});
     }

@@ -1,5 +1,10 @@
 package io.shardfence.shard;
 
+import io.shardfence.shard.state.ReplicaOrigin;
+import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.Row;
+import java.util.function.Consumer;
+import java.util.List;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
@@ -16,22 +21,40 @@ final class ScrubReader {
 
     private final ServerContext server;
     private final ShardState state;
+    private final ReplicaOrigin origin;
     private @Nullable ScrubScan scan;
     private Scheduler.@Nullable Cancellable grant;
     private @Nullable ScrubDigest digest;
+    /** The unfinished file of a step that saves its rows. */
+    private @Nullable String fileName;
+
+    private boolean savedRows;
     private long stepIndex;
     private long deadlineMs;
 
     ScrubReader(ServerContext server, ShardState state) {
         this.server = server;
         this.state = state;
+        origin = new ReplicaOrigin(state);
     }
 
     /** Must run while the entry at {@code index} is applied. */
-    void beginStep(long index, ScrubStep step) {
+    void onEntryApplied(long index, ShardEntry entry) {
+        origin.onEntryApplied(entry);
+        if (entry.hasScrubStep()) {
+            beginStep(index, entry.getScrubStep());
+        } else if (entry.hasScrubResult()) {
+            cancelStep();
+            state.setScrub(entry.getScrubResult().getProgress());
+        }
+    }
+
+    private void beginStep(long index, ScrubStep step) {
         cancelStep();
         stepIndex = index;
         digest = null;
+        savedRows = false;
+        fileName = step.getSavesRows() ? "shard-" + state.getShard() + "-entry-" + index : null;
         deadlineMs = server.getNowMs() + TIMEOUT_MS;
         scan = new ScrubScan(state, step);
         readPage(scan);
@@ -45,7 +68,10 @@ final class ScrubReader {
         if (appliedIndex < index || (index == stepIndex && scan != null)) {
             return null;
         }
-        return (index == stepIndex && digest != null ? answer.setDigest(digest) : answer.setAbandoned(true)).build();
+        if (index != stepIndex || digest == null) {
+            return answer.setAbandoned(true).build();
+        }
+        return answer.setDigest(digest).setSavedRows(savedRows).setOriginNode(origin.getNode()).build();
     }
 
     void onTick(long nowMs) {
@@ -63,6 +89,10 @@ final class ScrubReader {
             scan.close();
             scan = null;
         }
+        if (fileName != null) {
+            server.savedRows().abortFile(fileName);
+            fileName = null;
+        }
     }
 
     private void readPage(ScrubScan running) {
@@ -70,15 +100,41 @@ final class ScrubReader {
         grant = server.pacer().acquire(Direction.LOCAL, 0, () -> {
             grant = null;
             long previousByteCount = running.getByteCount();
-            running.readPage(() -> {
+            running.readPage(rows -> {
                 server.pacer().charge(Direction.LOCAL, running.getByteCount() - previousByteCount);
-                digest = running.findDigest();
-                if (digest == null) {
-                    readPage(running);
+                if (fileName == null) {
+                    continueStep(running);
                 } else {
-                    cancelStep();
+                    saveRows(running, fileName, rows);
                 }
             });
         });
+    }
+
+    private void saveRows(ScrubScan running, String name, List<Row> storedRows) {
+        List<Row> rows = storedRows.stream()
+                .map(row -> row.toBuilder().setValue(state.getRowFormat().decodeValue(row.getValue().toByteArray())).build())
+                .toList();
+        Consumer<Boolean> onWritten = isFileDurable -> {
+            if (name.equals(fileName)) {
+                savedRows = isFileDurable;
+                continueStep(running);
+            }
+        };
+        if (running.findDigest() == null) {
+            server.savedRows().appendRows(name, rows, () -> onWritten.accept(false));
+        } else {
+            server.savedRows().appendRows(name, rows, () -> {});
+            server.savedRows().finishFile(name, onWritten);
+        }
+    }
+
+    private void continueStep(ScrubScan running) {
+        digest = running.findDigest();
+        if (digest == null) {
+            readPage(running);
+        } else {
+            cancelStep();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.StateStore;
@@ -14,6 +15,7 @@ record ServerContext(
         Environment env,
         ShardRules rules,
         StateStore store,
+        SavedRows savedRows,
         TableTransfers transfers,
         Pacer pacer,
         ShardDirectory directory,

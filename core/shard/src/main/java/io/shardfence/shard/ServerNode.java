@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
@@ -54,6 +55,7 @@ public final class ServerNode implements Endpoint {
             Environment env,
             LogStore logStore,
             StateStore stateStore,
+            SavedRows savedRows,
             Topology seed,
             ShardRules rules,
             RaftOptions options) {
@@ -64,6 +66,7 @@ public final class ServerNode implements Endpoint {
                 env.withNetwork(coordinatorLinks),
                 rules,
                 stateStore,
+                savedRows,
                 raftHost.getTransfers(),
                 raftHost.getPacer(),
                 directory,
@@ -309,12 +312,15 @@ public final class ServerNode implements Endpoint {
     }
 
     private void sendHeartbeats() {
+        List<String> savedFiles = server.savedRows().listFiles();
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
                         .setDisk(describeDisk())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())
                         .addAllDamagedShards(shards.listDamagedShards())
+                        .setSavedFileCount(savedFiles.size())
+                        .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
                         .addAllLedGroups(raftHost.describeLedGroups()),
                 raftHost.getGroups());
     }

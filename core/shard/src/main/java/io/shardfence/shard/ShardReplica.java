@@ -104,19 +104,12 @@ final class ShardReplica implements StateMachine {
             case WRITES -> applyWrites(entry.getWrites(), listener);
             case COPY -> incomingCopies.applyRequest(index, entry.getCopy());
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
-            case SCRUB_STEP -> {
-                scrubReader.beginStep(index, entry.getScrubStep());
-                yield true;
-            }
-            case SCRUB_RESULT -> {
-                scrubReader.cancelStep();
-                state.setScrub(entry.getScrubResult().getProgress());
-                yield true;
-            }
+            case SCRUB_STEP, SCRUB_RESULT -> true;
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
         };
+        scrubReader.onEntryApplied(index, entry);
         server.env().tracer().onShardEntry(state.getShard(), index, entry, accepted);
         listener.onEntryApplied(accepted);
         if (replica.isLeader() && entry.hasDirective()) {

@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
@@ -47,6 +49,7 @@ final class ScriptedServer {
                 env,
                 ShardRules.DEFAULT,
                 store,
+                new FakeSavedRows(new FakeDisk(scheduler), scheduler.createProcess()),
                 transfers,
                 pacer,
                 new ShardDirectory(topology),

@@ -1,5 +1,6 @@
 package io.shardfence.server;
 
+import java.util.concurrent.Executors;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
@@ -107,7 +108,7 @@ public final class NodeProcess {
         runtimeFuture.complete(runtime);
 
         NodeContext context =
-                runtime.callOnEventLoop(() -> startLogic(runtime, logStore.join(), stateStore.join(), security));
+                runtime.callOnEventLoop(() -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -130,14 +131,19 @@ public final class NodeProcess {
     }
 
     private NodeContext startLogic(
-            EventLoopRuntime runtime, LogStore logStore, StateStore stateStore, @Nullable ListenerSecurity security) {
+            EventLoopRuntime runtime, DataDirectory directory, LogStore logStore, StateStore stateStore, @Nullable ListenerSecurity security) {
         Environment env = runtime.getEnvironment();
         ClusterSpec spec = file.toSpec();
         ClusterClient client = new ClusterClient(env, spec.getTopology());
         runtime.addEndpoint(client);
         if (node.role() == NodeEntry.Role.SERVER) {
+            SavedRowFiles savedRows = new SavedRowFiles(
+                    directory.getPath().resolve("saved-rows"),
+                    Executors.newSingleThreadExecutor(task -> new Thread(task, "shardfence-saved-rows")),
+                    runtime,
+                    () -> stateStore.getDiskUsage().getMarginBytes());
             ServerNode server = new ServerNode(
-                    env, logStore, stateStore, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
+                    env, logStore, stateStore, savedRows, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
             server.setTopologyListener(client::setTopology);
             Pacer pacer = server.getRaftHost().getPacer();
             client.setWriteLatencyListener(latencyMs -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, latencyMs));

@@ -1,5 +1,8 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.wire.Row;
+import java.util.TreeMap;
+import java.util.Map;
 import io.shardfence.protocol.env.KeyRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ public final class FakeDisk {
     private final StateHistory stateHistory = new StateHistory();
     private final SpaceLedger space;
     private final List<KeyRange> corruptRanges = new ArrayList<>();
+    private final Map<String, List<Row>> savedRows = new TreeMap<>();
     private Consumer<DiskProbe> probeListener = probe -> {};
     private LogImage durableLog = new LogImage();
     private @Nullable FakeProcess owner;
@@ -113,6 +117,11 @@ public final class FakeDisk {
     /** Damages the contents for good. The next read crashes the process, and opening a store throws. */
     public void corrupt() {
         corrupt = true;
+    }
+
+    /** Returns the finished files of {@link FakeSavedRows} by name. An operator may delete them. */
+    public Map<String, List<Row>> getSavedRows() {
+        return savedRows;
     }
 
     public boolean isCorrupt() {

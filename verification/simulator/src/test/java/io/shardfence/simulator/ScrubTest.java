@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.Row;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,10 +128,58 @@ class ScrubTest {
         assertThat(conflict.getProblemsList()).singleElement().asString().contains("shard 0", "without a majority");
         assertThat(getServers().stream().map(ScrubTest::readRows)).containsExactlyElementsOf(rows);
 
-        followers.get(0).replaceDisk(new FakeDisk(cluster.getScheduler()));
-        simulation.startCluster();
+        followers.forEach(this::emptyDisk);
         assertThat(runScrub().getProblemsList()).isEmpty();
         assertAllReplicasHold(readRows(getLeader()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL_PAGE_BYTES, 1 << 20})
+    void replicaAndItsCopyDoNotOutvoteTheOnlyCorrectReplica(int pageBytes) {
+        startCluster(3, pageBytes);
+        SimulatedNode leader = getLeader();
+        List<SimulatedNode> followers = getFollowers();
+        Map<String, String> expected = readRows(leader);
+        leader.getStateStore().delete(listRowKeys(leader).get(1));
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> sender == leader.getId()
+                        || message.getRaft().getMessagesList().stream().noneMatch(raft -> raft.hasSnapshotReply()));
+        rebuildReplica(followers.get(0));
+        assertThat(readRows(followers.get(0))).isEqualTo(readRows(leader));
+
+        ScrubStatus status = runScrub();
+
+        assertThat(readRows(followers.get(1))).isEqualTo(expected);
+        assertThat(status.getOutvotedReplicaCount()).isZero();
+        assertThat(status.getConflictingShardCount()).isEqualTo(1);
+        assertThat(getSavedRows(followers.get(1))).containsAll(getSavedRows(leader)).hasSize(getSavedRows(leader).size() + 1);
+    }
+
+    @Test
+    void cleanPassMakesARebuiltReplicaIndependent() {
+        startCluster(3, SMALL_PAGE_BYTES);
+        List<SimulatedNode> followers = getFollowers();
+        Map<String, String> expected = readRows(getLeader());
+        rebuildReplica(followers.get(0));
+        runScrub();
+        changeRow(followers.get(1), 1);
+
+        assertThat(runScrub().getOutvotedReplicaCount()).isEqualTo(1);
+        assertAllReplicasHold(expected);
+    }
+
+    @Test
+    void rowOfAnOutvotedReplicaStaysSavedAndReportedUntilItsFileIsDeleted() {
+        startCluster(3, FULL_PAGE_BYTES);
+        SimulatedNode correctNode = getLeader();
+        getFollowers().forEach(node -> node.getStateStore().delete(listRowKeys(node).get(1)));
+
+        assertThat(runScrub().getOutvotedReplicaCount()).isEqualTo(1);
+
+        assertThat(getSavedRows(correctNode)).hasSize(KEY_COUNT);
+        assertThat(waitForStatus(status -> status.getSavedFileCount() == 3).getSavedFilesList()).hasSize(3);
+        getServers().forEach(node -> node.getDisk().getSavedRows().clear());
+        waitForStatus(status -> status.getSavedFileCount() == 0);
     }
 
     @Test
@@ -239,6 +288,23 @@ class ScrubTest {
         simulation.waitUntil(
                 "every replica applied the writes",
                 () -> getServers().stream().allMatch(node -> listRowKeys(node).size() == KEY_COUNT));
+    }
+
+    private void emptyDisk(SimulatedNode node) {
+        node.replaceDisk(new FakeDisk(cluster.getScheduler()));
+        simulation.startCluster();
+    }
+
+    private void rebuildReplica(SimulatedNode node) {
+        byte[] storedKey = listRowKeys(node).get(KEY_COUNT - 1);
+        damageRow(node, KEY_COUNT - 1);
+        node.getStateStore().read(List.of(storedKey), 0, values -> {});
+        simulation.waitUntil("it met the damage", () -> !node.getRaftHost().describeRebuilds().isEmpty());
+        simulation.startCluster();
+    }
+
+    private static List<Row> getSavedRows(SimulatedNode node) {
+        return node.getDisk().getSavedRows().values().iterator().next();
     }
 
     private void requestScrub() {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
@@ -26,6 +27,7 @@ record ScrubQueries(LeaderContext context) {
             }
         }
         ScrubStatus.Builder status = ScrubStatus.newBuilder();
+        topology.getNodesList().forEach(node -> addSavedFiles(status, node));
         for (ShardInfo shard : topology.getShardsList()) {
             addDamage(status, shard, damagedNodesByShard.getOrDefault(shard.getId(), List.of()));
             if (shard.getReplicasCount() > 1) {
@@ -36,6 +38,14 @@ record ScrubQueries(LeaderContext context) {
             }
         }
         return status.build();
+    }
+
+    private void addSavedFiles(ScrubStatus.Builder status, NodeInfo node) {
+        ServerHeartbeat heartbeat = context.liveness().getRecentHeartbeat(node.getId());
+        status.setSavedFileCount(status.getSavedFileCount() + heartbeat.getSavedFileCount());
+        if (heartbeat.getSavedFileCount() > 0 && status.getSavedFilesCount() < MAX_PROBLEM_COUNT) {
+            status.addSavedFiles(node.getName() + ":" + heartbeat.getFirstSavedFile());
+        }
     }
 
     private void addDamage(ScrubStatus.Builder status, ShardInfo shard, List<Integer> damagedNodes) {
@@ -74,7 +84,8 @@ record ScrubQueries(LeaderContext context) {
                     status,
                     "the replicas of shard " + shard + " differ after position "
                             + HexFormat.of().toHexDigits(progress.getConflictPosition())
-                            + " without a majority; nothing was discarded, and reads depend on which one leads");
+                            + " without a majority of independent replicas, or one could not save its rows;"
+ + " nothing was discarded, and reads depend on which one leads");
         }
     }
 

@@ -1,5 +1,8 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import java.util.Comparator;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.Row;
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Digests the rows of one scrub step as of its creation. Equal replicas have equal pages, and so equal digests. */
 public final class ScrubScan implements AutoCloseable {
+    public static final Comparator<RowCursor> CURSOR_ORDER = Comparator.comparing(RowCursor::getPosition, Long::compareUnsigned)
+            .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
+
     private final ScrubStep step;
     private final RowSnapshot rows;
     private final ScrubDigest.Builder digest = ScrubDigest.newBuilder();
@@ -27,6 +33,9 @@ public final class ScrubScan implements AutoCloseable {
             digest.setNext(StoreKeys.createCursor(
                     state.getSpace(), extents.get(step.getExtentCount()).start()));
             extents = extents.subList(0, step.getExtentCount());
+        }
+        if (reachesEnd(digest.hasNext() ? digest.getNext() : null)) {
+            digest.setNext(step.getEnd());
         }
         digest.setHash(extents.stream()
                 .flatMap(extent -> List.of(extent.start(), extent.end()).stream())
@@ -49,22 +58,34 @@ public final class ScrubScan implements AutoCloseable {
         return digest.getByteCount();
     }
 
-    /** {@code onRead} never runs within the call, nor after {@link #close}. */
-    public void readPage(Runnable onRead) {
+    /** {@code onRead} gets the stored rows. It never runs within the call, nor after {@link #close}. */
+    public void readPage(Consumer<List<Row>> onRead) {
         rows.readPage(Objects.requireNonNull(cursor), Integer.MAX_VALUE, step.getPageBytes(), page -> {
+            List<Row> pageRows = step.hasEnd()
+                    ? page.rows().stream().takeWhile(row -> !reachesEnd(createCursor(row))).toList()
+                    : page.rows();
             long byteCount = 0;
-            for (Row row : page.rows()) {
+            for (Row row : pageRows) {
                 byteCount += ChunkSamples.getRowBytes(
                         row.getKey().size(), row.getValue().size());
             }
             digest.setByteCount(digest.getByteCount() + byteCount)
                     .setHash(digest.getHash()
                             + BatchChecksum.computeChecksum(
-                                    CopyBatch.newBuilder().addAllRows(page.rows())));
-            cursor = findNextCursor(page);
+                                    CopyBatch.newBuilder().addAllRows(pageRows)));
+            cursor = reachesEnd(page.next()) ? null : findNextCursor(page);
             pageCount++;
-            onRead.run();
+            onRead.accept(pageRows);
         });
+    }
+
+    /** A null {@code next} lies after the shard's last row. */
+    private boolean reachesEnd(@Nullable RowCursor next) {
+        return step.hasEnd() && (next == null || CURSOR_ORDER.compare(next, step.getEnd()) >= 0);
+    }
+
+    private static RowCursor createCursor(Row row) {
+        return RowCursor.newBuilder().setPosition(Positions.hashKey(row.getKey())).setKey(row.getKey()).build();
     }
 
     /** The cursor is stored and reported, so it has a user's key only within a tag, whose rows share a position. */

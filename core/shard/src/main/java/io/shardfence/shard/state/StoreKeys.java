@@ -10,11 +10,12 @@ import java.nio.ByteBuffer;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next six tables. The store splits its files by a key's first five bytes here, so they share those. */
+    /** Precedes the next seven tables. The store splits its files by a key's first five bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
     static final byte[] EPOCHS = allocateMetadataKey((byte) 'e', 0).array();
+    static final byte[] ORIGIN = allocateMetadataKey((byte) 'i', 0).array();
     static final byte EXTENT = 'o';
     static final byte SAMPLE = 'z';
     static final byte SESSION = 'w';

@@ -119,6 +119,10 @@ public final class ClusterMetrics {
                 "Shards whose replicas differ without a majority.",
                 scrub.getConflictingShardCount());
         metrics.addGauge(
+                "scrub_saved_files",
+                "Files of differing rows that the scrub has saved, and that no operator has deleted.",
+                scrub.getSavedFileCount());
+        metrics.addGauge(
                 "damaged_replicas",
                 "Replicas with damaged rows that wait for a snapshot.",
                 scrub.getDamagedReplicaCount());

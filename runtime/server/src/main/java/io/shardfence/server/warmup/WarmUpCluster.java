@@ -1,5 +1,6 @@
 package io.shardfence.server.warmup;
 
+import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
@@ -121,6 +122,7 @@ final class WarmUpCluster {
                 port.createEnvironment(Tracer.NONE),
                 new FakeLogStore(disk, process),
                 new FakeStateStore(disk, process),
+                new FakeSavedRows(disk, process),
                 spec.getTopology(),
                 ShardRules.DEFAULT,
                 RaftOptions.DEFAULT);

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.cluster;
 
+import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDisk;
@@ -205,7 +206,7 @@ public final class SimulatedNode {
             coordinator.start();
         } else {
             server = new ServerNode(
-                    env, logStore, stateStore, spec.getTopology(), rules.createShardRules(cluster.getShape()), options);
+                    env, logStore, stateStore, new FakeSavedRows(disk, process), spec.getTopology(), rules.createShardRules(cluster.getShape()), options);
             port.addEndpoint(server);
             server.start();
         }

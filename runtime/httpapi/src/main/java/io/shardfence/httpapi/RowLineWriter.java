@@ -1,4 +1,4 @@
-package io.shardfence.api.backup;
+package io.shardfence.httpapi;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,9 +9,9 @@ import java.io.OutputStream;
 
 /** Writes rows as JSON Lines. A key or value that is not valid UTF-8 goes into {@code key_base64} or {@code value_base64}. */
 public final class RowLineWriter implements Closeable {
-    static final String KEY_FIELD = "key";
-    static final String VALUE_FIELD = "value";
-    static final String BASE64_SUFFIX = "_base64";
+    public static final String KEY_FIELD = "key";
+    public static final String VALUE_FIELD = "value";
+    public static final String BASE64_SUFFIX = "_base64";
 
     private final JsonGenerator generator;
 
