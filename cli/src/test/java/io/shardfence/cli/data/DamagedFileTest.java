@@ -1,5 +1,10 @@
 package io.shardfence.cli.data;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.protocol.Positions;
+import io.shardfence.httpapi.Json;
+import java.util.stream.Collectors;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,18 +36,11 @@ class DamagedFileTest {
 
     @Test
     void readsAndTheScrubFindDamageAndTheReplicasAreRebuilt() throws IOException {
-        Map<String, String> rows = createIncompressibleRows();
-        TestRows.writeRows(cluster, rows);
-        // A reshard puts the rows into table files of their own, and leaves no block in a cache.
-        cluster.runCli("reshard", "--id", "job", "--range", "0%..100%", "--to", "1")
-                .expectExitCode(0);
-        cluster.runCli("start").expectExitCode(0);
-        TestCluster.waitUntil(
-                "the reshard ends", () -> cluster.getAdmin().getStatus().getActiveJobsCount() == 0);
+        Map<String, String> rows = writeRowsToTableFiles();
         ShardSummary shard = cluster.getAdmin().getShards().getShards(1);
         String leader = shard.getLeader();
 
-        Path readFile = damageIngestedFile(leader);
+        Path readFile = damageIngestedFile(leader, 50);
         assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
         waitUntilRepaired(leader, readFile);
 
@@ -54,7 +52,7 @@ class DamagedFileTest {
                 .orElseThrow();
         runScrub();
         cluster.killNode(follower);
-        Path scrubbedFile = damageIngestedFile(follower);
+        Path scrubbedFile = damageIngestedFile(follower, 50);
         cluster.getLocalCluster().startNode(follower);
         runScrub();
         waitUntilRepaired(follower, scrubbedFile);
@@ -63,6 +61,56 @@ class DamagedFileTest {
         assertThat(Stream.of(leader, follower)).allMatch(this::hasFoundDamageOnce);
         assertThat(cluster.runCli("scrub", "status").expectExitCode(0).out()).contains("the oldest pass was");
         assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+    }
+
+    @Test
+    void salvageSavesTheUnionOfThreeDamagedReplicasAndNamesWhatAllHaveLost() throws IOException {
+        Map<String, String> rows = writeRowsToTableFiles();
+        List<String> servers = cluster.getAdmin().getShards().getShards(1).getReplicasList();
+        for (int index = 0; index < servers.size(); index++) {
+            damageIngestedFile(servers.get(index), 20 + 10 * index);
+        }
+        cluster.runCli("scrub", "start").expectExitCode(0);
+        TestCluster.waitUntil("all are damaged", () -> cluster.getAdmin().getStatus().getScrub().getDamagedReplicaCount() == 3);
+        assertThat(cluster.runCli("status").out()).contains("no undamaged replica", "salvage --shard 1");
+
+        Path wholeFile = cluster.getDirectory().resolve("whole.jsonl");
+        cluster.runJson(0, "salvage", "--shard", "1", "--output", wholeFile.toString());
+        assertThat(readRowFile(wholeFile)).isEqualTo(rows);
+
+        for (String server : servers) {
+            // The restart empties the block cache.
+            cluster.killNode(server);
+            damageIngestedFile(server, 70);
+            cluster.getLocalCluster().startNode(server);
+        }
+        Path partialFile = cluster.getDirectory().resolve("partial.jsonl");
+        JsonNode lostRanges = cluster.runJson(3, "salvage", "--shard", "1", "--output", partialFile.toString()).get("lost_ranges");
+        assertThat(lostRanges).hasSize(1);
+        String[] bounds = lostRanges.get(0).asText().split("\\.\\.", -1);
+        rows.keySet().removeIf(key -> {
+            String position = Positions.formatHex(Positions.hashKey(key.getBytes(ISO_8859_1)));
+            return bounds[0].compareTo(position) < 0 && position.compareTo(bounds[1]) <= 0;
+        });
+        assertThat(readRowFile(partialFile)).hasSizeBetween(ROW_COUNT - 10, ROW_COUNT - 1).isEqualTo(rows);
+    }
+
+    private static Map<String, String> readRowFile(Path path) throws IOException {
+        return Files.readAllLines(path).stream()
+                .map(line -> Json.parseObject(line.getBytes(ISO_8859_1)))
+                .collect(Collectors.toMap(row -> String.valueOf(row.get("key")), row -> String.valueOf(row.get("value"))));
+    }
+
+    private Map<String, String> writeRowsToTableFiles() {
+        Map<String, String> rows = createIncompressibleRows();
+        TestRows.writeRows(cluster, rows);
+        // A reshard puts the rows into table files of their own, and leaves no block in a cache.
+        cluster.runCli("reshard", "--id", "job", "--range", "0%..100%", "--to", "1")
+                .expectExitCode(0);
+        cluster.runCli("start").expectExitCode(0);
+        TestCluster.waitUntil(
+                "the reshard ends", () -> cluster.getAdmin().getStatus().getActiveJobsCount() == 0);
+        return rows;
     }
 
     private static Map<String, String> createIncompressibleRows() {
@@ -94,14 +142,14 @@ class DamagedFileTest {
         return cluster.sendGet(node, "/metrics").body().contains("\nshardfence_found_damaged_replicas_total 1");
     }
 
-    private Path damageIngestedFile(String node) throws IOException {
+    private Path damageIngestedFile(String node, int offsetPercent) throws IOException {
         TestCluster.waitUntil(
                 "a file is ingested", () -> !listIngestedFiles(node).isEmpty());
-        Path path = listIngestedFiles(node).get(0);
+        Path path = Collections.min(listIngestedFiles(node));
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(file.length() / 2);
+            file.seek(file.length() * offsetPercent / 100);
             int value = file.read();
-            file.seek(file.length() / 2);
+            file.seek(file.length() * offsetPercent / 100);
             file.write(~value);
         }
         return path;

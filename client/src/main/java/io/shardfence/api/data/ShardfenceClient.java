@@ -1,5 +1,7 @@
 package io.shardfence.api.data;
 
+import io.shardfence.protocol.wire.SalvageRows;
+import io.shardfence.protocol.wire.Topology;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.data.RequestTracker.Failure;
 import io.shardfence.client.DataResult;
@@ -128,6 +130,14 @@ public final class ShardfenceClient implements AutoCloseable {
     public CompletableFuture<List<ChunkRange>> listChunks(int shard) {
         return submitQuery(callback -> client.listChunks(shard, timeoutMs, callback))
                 .thenApply(ShardQueryReply::getChunksList);
+    }
+
+    /** Reads one replica's own rows, which may be out of date. {@code topology} has the address of {@code node}. */
+    public CompletableFuture<ShardQueryReply> salvageRows(Topology topology, int shard, int node, SalvageRows request) {
+        return submitQuery(callback -> {
+            client.setTopology(topology);
+            client.salvageRows(shard, node, request, timeoutMs, callback);
+        });
     }
 
     /** Sends an operator's request over the binary protocol. The future never fails: the reply is then retryable. */

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.env.DamagedKeysException;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
@@ -74,6 +75,11 @@ final class Applier {
         return hasState && !rebuildRequested;
     }
 
+    /** Returns whether the stored state is unusable only in part, so that it may hold the last good copy of a row. */
+    boolean isDamaged() {
+        return hasState && rebuildRequested && (machine == null || machine.isDamaged());
+    }
+
     /** Returns whether applying has stopped for long, or has a large backlog. */
     boolean isBehind() {
         return isPausedForLong() || hasBacklog();
@@ -108,7 +114,12 @@ final class Applier {
         reportedTransferring = false;
         reportedLeader = 0;
         store = new PrefixedStore(host.stateStore, StorageFormat.getGroupPrefix(group.id));
-        machine = host.machineFactory.open(group.id, store, group);
+        try {
+            machine = host.machineFactory.open(group.id, store, group);
+        } catch (DamagedKeysException e) {
+            rebuildRequested = true;
+            host.machineFactory.onDamagedState(group.id);
+        }
         host.turns.requestApply(group);
         group.requestFlush();
     }

@@ -25,6 +25,7 @@ final class HostContext {
     final TurnRunner turns;
     final Outbox outbox;
     final LogSyncer syncer;
+    final ReadMonitor reads;
     final PeerMonitor peers;
     final Pacer pacer;
     final TableTransfers transfers;
@@ -36,6 +37,7 @@ final class HostContext {
     long appendedBytes;
     long electionCount;
     boolean shuttingDown;
+    boolean storeDamaged;
     private boolean outOfSpace;
 
     HostContext(
@@ -57,6 +59,7 @@ final class HostContext {
         turns = new TurnRunner(this);
         outbox = new Outbox(this);
         syncer = new LogSyncer(this);
+        reads = new ReadMonitor(this);
         peers = new PeerMonitor(this);
         pacer = new Pacer(scheduler);
         transfers = new TableTransfers(environment, stateStore.getTableFiles(), pacer, peers::getGroupPeers);
@@ -82,7 +85,11 @@ final class HostContext {
     }
 
     boolean declinesLeadership() {
-        return shuttingDown || syncer.isDiskHung();
+        return shuttingDown || isDiskHung();
+    }
+
+    boolean isDiskHung() {
+        return syncer.isDiskHung() || reads.isHung();
     }
 
     void hitProbe(RaftProbe probe) {

@@ -8,7 +8,7 @@ import java.util.List;
 /** Makes the writes of all groups in one turn durable with one sync. */
 final class LogSyncer {
     private static final int MAX_PENDING_SYNCS = 64;
-    private static final long DISK_HANG_TIMEOUT_MS = 2_000;
+    static final long DISK_HANG_TIMEOUT_MS = 2_000;
 
     private final HostContext host;
     private final GroupQueue groups = new GroupQueue();

@@ -60,8 +60,8 @@ final class MemberProbes {
                     .setVoter(group.getVoters().contains(node))
                     .setState(getState(node, requiredIndex));
             Replicator replicator = leader.getReplicator(node);
-            if (replicator != null && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
-                member.setRebuild(replicator.getProgress().getRebuild());
+            if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
+                member.setRebuild(replicator == null ? group.snapshotReceiver.describeRebuild() : replicator.getProgress().getRebuild());
             }
             health.addMembers(member);
         }
@@ -78,7 +78,7 @@ final class MemberProbes {
             return ReplicaState.REPLICA_STATE_SHUTTING_DOWN;
         } else if (host.peers.isDiskNearlyFull(node)) {
             return ReplicaState.REPLICA_STATE_DISK_FULL;
-        } else if (replicator != null && replicator.getProgress().hasRebuild()) {
+        } else if (replicator == null ? !group.applier.hasUsableState() : replicator.getProgress().hasRebuild()) {
             return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
         } else if (replicator != null && !replicator.isRecoveryComplete()) {
             return ReplicaState.REPLICA_STATE_RECOVERING;

@@ -37,7 +37,7 @@ final class PeerMonitor {
     }
 
     boolean isDiskHung(int node) {
-        return node == host.nodeId ? host.syncer.isDiskHung() : getPeer(node).diskHung;
+        return node == host.nodeId ? host.isDiskHung() : getPeer(node).diskHung;
     }
 
     boolean declinesLeadership(int node) {
@@ -105,6 +105,7 @@ final class PeerMonitor {
         if (membersChanged) {
             updateMembers();
         }
+        host.reads.onTick();
         if (ownDiskNearlyFull != host.stateStore.isDiskNearlyFull()) {
             ownDiskNearlyFull = !ownDiskNearlyFull;
             // An idle group gets no tick, and so would not hand over.
@@ -153,7 +154,7 @@ final class PeerMonitor {
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
-                .setDiskHung(host.syncer.isDiskHung())
+                .setDiskHung(host.isDiskHung())
                 .setDeclinesLeadership(host.declinesLeadership());
         if (peer.clockOffsetMs != null) {
             heartbeat.setEchoTimeMs(schedulerMs + peer.clockOffsetMs);

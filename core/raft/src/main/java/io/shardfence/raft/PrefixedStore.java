@@ -102,17 +102,13 @@ public final class PrefixedStore implements KeyValueStore {
         }
 
         @Override
-        public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+        public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage) {
             snapshot.readPage(
                     addPrefixes(ranges),
                     maxRowCount,
                     maxBytes,
-                    page -> onPage.accept(new StorePage(
-                            page.keys().stream()
-                                    .map(PrefixedStore.this::removePrefix)
-                                    .toList(),
-                            page.values(),
-                            convertNextKey(page.nextKey()))));
+                    page -> onPage.accept(convertPage(page)),
+ page -> onDamage.accept(convertPage(page)));
         }
 
         /** {@code newPrefix} is absolute, so that the file can be ingested into any namespace. */
@@ -139,6 +135,11 @@ public final class PrefixedStore implements KeyValueStore {
 
         private List<KeyRange> addPrefixes(List<KeyRange> ranges) {
             return ranges.stream().map(PrefixedStore.this::addPrefix).toList();
+        }
+
+        private StorePage convertPage(StorePage page) {
+            return new StorePage(
+                    page.keys().stream().map(PrefixedStore.this::removePrefix).toList(), page.values(), convertNextKey(page.nextKey()));
         }
 
         private byte @Nullable [] convertNextKey(byte @Nullable [] nextKey) {

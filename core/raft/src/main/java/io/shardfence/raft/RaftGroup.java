@@ -241,6 +241,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public boolean isReplayingLog() {
+        return !recovery.hasAppliedRecoveredLog();
+    }
+
+    @Override
     public long getAppliedIndex() {
         return applier.getAppliedIndex();
     }

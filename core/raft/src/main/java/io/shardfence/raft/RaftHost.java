@@ -162,6 +162,20 @@ public final class RaftHost {
         return host.pacer;
     }
 
+    /** Returns the groups whose replica keeps a damaged state until a snapshot is offered. */
+    public List<Integer> listDamagedGroups() {
+        return host.groups.values().stream().filter(group -> group.applier.isDamaged()).map(group -> group.id).toList();
+    }
+
+    /** Notes damage that no rebuild removes, so that no replica discards its state for one. */
+    public void markStoreDamaged() {
+        host.storeDamaged = true;
+    }
+
+    public boolean isStoreDamaged() {
+        return host.storeDamaged;
+    }
+
     /** Returns the replicas that have not yet durably caught up with enough peers since they started. */
     public List<WaitingReplica> getWaitingReplicas() {
         return host.groups.values().stream()

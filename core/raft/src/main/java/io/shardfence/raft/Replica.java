@@ -87,6 +87,11 @@ public interface Replica {
 
     long getAppliedIndex();
 
+    /** Returns whether it may have applied more before its last start than it has now. */
+    default boolean isReplayingLog() {
+        return false;
+    }
+
     /** Returns the index up to which the applied entries survive a crash without a replay. */
     long getDurableAppliedIndex();
 

@@ -206,7 +206,7 @@ final class SnapshotReceiver {
 
     /** Asks the members in turn. The leader is first, because its state is the latest. */
     private void requestSnapshot() {
-        if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
+        if (!needsSnapshot() || host.storeDamaged || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
             return;
         }
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
@@ -255,6 +255,7 @@ final class SnapshotReceiver {
                             .setTransferId(record.getTransferId())
                             .setOpen(RaftSnapshotOpen.newBuilder()
                                     .setRequiredIndex(getRequiredIndex())
+.setRequiresVerifiedSource(group.applier.isDamaged())
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
     }

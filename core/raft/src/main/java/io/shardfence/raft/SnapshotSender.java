@@ -13,11 +13,13 @@ final class SnapshotSender {
 
     private final RaftGroup group;
     private final HostContext host;
+    private final SourceVerifier verifier;
     private final Map<Integer, OutgoingSnapshot> snapshots = new TreeMap<>();
 
     SnapshotSender(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
+        verifier = new SourceVerifier(group.id, host);
     }
 
     void onRequest(int node, RaftSnapshotRequest request) {
@@ -39,7 +41,7 @@ final class SnapshotSender {
     /** Returns whether another tick is needed. */
     boolean onTick() {
         if (snapshots.isEmpty()) {
-            return false;
+            return verifier.onTick();
         }
         for (OutgoingSnapshot snapshot : List.copyOf(snapshots.values())) {
             if (snapshot.isExpired() || !group.applier.hasUsableState()) {
@@ -53,6 +55,7 @@ final class SnapshotSender {
     }
 
     void closeAll() {
+        verifier.reset();
         List.copyOf(snapshots.keySet()).forEach(this::closeSnapshot);
     }
 
@@ -69,15 +72,21 @@ final class SnapshotSender {
             earlier.sendReply();
         }
         return group.applier.hasUsableState()
+                && (!open.getRequiresVerifiedSource() || requestVerification())
                 && group.applier.getAppliedIndex() >= open.getRequiredIndex()
                 && group.applier.getRowByteCount() <= open.getMaxRowByteCount()
                 && earlier == null
                 && !isActive()
-                && !host.syncer.isDiskHung()
+                && !host.isDiskHung()
                 && host.groups.values().stream()
                                 .filter(other -> other.snapshotSender.isActive())
                                 .count()
                         < MAX_ACTIVE_GROUPS_PER_HOST;
+    }
+
+    private boolean requestVerification() {
+        group.requestFlush();
+        return verifier.requestVerification();
     }
 
     private boolean isActive() {

@@ -51,6 +51,11 @@ public interface StateMachine {
     /** The group was removed, or its state is discarded for a snapshot, after which a new instance is opened. */
     void close();
 
+    /** Returns whether it has requested a rebuild because of damage. The source then reads all its rows before it offers. */
+    default boolean isDamaged() {
+        return false;
+    }
+
     /** Restores state machines. */
     interface Factory {
         /** {@code store} is private to the group, and empty for a new one. */
@@ -58,5 +63,8 @@ public interface StateMachine {
 
         /** {@code replica} has discarded its state, or has started without one. It has no machine until its rebuild ends. */
         default void onMissingState(int group, Replica replica) {}
+
+        /** {@link #open} has met damage. The replica has no machine until its rebuild ends. */
+        default void onDamagedState(int group) {}
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.RaftCheckpoint;
@@ -77,7 +78,12 @@ final class StorageFormat {
         do {
             previousCount = groups.size();
             byte[] start = previousCount == 0 ? getGroupPrefix(0) : getGroupEnd(groups.get(previousCount - 1));
-            store.scan(start, getGroupEnd(MAX_GROUP), (key, value) -> !groups.add(decodeGroup(key)));
+            try {
+                store.scan(start, getGroupEnd(MAX_GROUP), (key, value) -> !groups.add(decodeGroup(key)));
+            } catch (DamagedKeysException e) {
+                // The keys of an unknown group only take space, until a later start or the group's creation deletes them.
+                break;
+            }
         } while (groups.size() > previousCount);
         return groups;
     }

@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.wire.SalvageRows;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
@@ -112,6 +113,11 @@ public final class ClusterClient implements Endpoint {
     public void scanKeys(RowCursor from, int maxKeyCount, long timeoutMs, Consumer<QueryResult> callback) {
         ScanKeys.Builder scan = ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(maxKeyCount);
         queries.sendToLeader(ShardQuery.newBuilder().setScanKeys(scan), timeoutMs, callback);
+    }
+
+    /** Reads one page of the rows that the replica of {@code shard} on {@code node} has, even if it is damaged. */
+    public void salvageRows(int shard, int node, SalvageRows request, long timeoutMs, Consumer<QueryResult> callback) {
+        queries.sendToNode(node, ShardQuery.newBuilder().setShard(shard).setSalvageRows(request), timeoutMs, callback);
     }
 
     /** Streams a snapshot of {@code shard}, if an acknowledged stop is in effect. {@code timeoutMs} is per request. */

@@ -1,6 +1,8 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.env.InheritedTable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the set of shard replicas on this server equal to what the topology assigns to it. */
 final class HostedShards implements StateMachine.Factory {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedShards.class);
+
     private final ServerContext server;
     private final Int2ObjectLinkedOpenHashMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private Topology appliedTopology = Topology.getDefaultInstance();
@@ -49,29 +53,27 @@ final class HostedShards implements StateMachine.Factory {
         return replicas.values();
     }
 
+    @Override
+    public void onDamagedState(int group) {
+        closedDamagedCount++;
+        LOG.error("shard={} does not open here, because a table file is damaged", group);
+    }
+
     /** Damage outside every replica is in deleted rows, or in a rebuild whose replica will meet it again. */
-    void onCorruption(KeyRange range) {
-        if (Arrays.compareUnsigned(range.start(), RaftHost.getGroupPrefix(0)) < 0) {
-            throw new IllegalStateException("the node's own records in " + range + " are damaged. The data directory"
-                    + " is corrupt: move it aside and start the node with an empty one");
+    void onCorruption(KeyRange range, RaftHost raftHost) {
+        if (!raftHost.isStoreDamaged() && Arrays.compareUnsigned(range.start(), RaftHost.getGroupPrefix(0)) < 0) {
+            LOG.error("a table file that all replicas share is damaged, so none serves here; `status` has the remedy");
+            raftHost.markStoreDamaged();
         }
         replicas.forEach((shard, replica) -> {
-            if (RaftHost.getGroupRange(shard).overlaps(range)) {
+            if (raftHost.isStoreDamaged() || RaftHost.getGroupRange(shard).overlaps(range)) {
                 replica.markDamaged("a table file is damaged");
             }
         });
     }
 
-    List<Integer> listDamagedShards() {
-        return replicas.keySet()
-                .intStream()
-                .filter(shard -> replicas.get(shard).isDamaged())
-                .boxed()
-                .toList();
-    }
-
     long getDamageCount() {
-        return closedDamagedCount + listDamagedShards().size();
+        return closedDamagedCount + replicas.values().stream().filter(ShardReplica::isDamaged).count();
     }
 
     /** Returns whether {@code topology} assigns this server other shards than it has. */

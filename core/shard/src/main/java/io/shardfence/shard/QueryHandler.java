@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ReadSnapshot;
@@ -65,6 +66,7 @@ final class QueryHandler {
                 readRows(peer, query, () -> respond.accept(listChunks().setSnapshotId(snapshots.openSnapshot())));
             case SCAN_KEYS -> readRows(peer, query, () -> scanKeys(query.getScanKeys(), respond));
             case READ_SNAPSHOT -> scheduleRead(peer, query, () -> readSnapshot(query.getReadSnapshot(), respond));
+            case SALVAGE_ROWS -> scheduleRead(peer, query, () -> salvageRows(query.getSalvageRows(), respond));
             case CLOSE_SNAPSHOT -> {
                 snapshots.close(query.getCloseSnapshot().getSnapshotId());
                 respond.accept(createReply(ResultCode.RESULT_CODE_OK));
@@ -149,9 +151,17 @@ final class QueryHandler {
         });
     }
 
-    private static ShardQueryReply.Builder createPageReply(List<Row> rows, @Nullable RowCursor next) {
+    static ShardQueryReply.Builder createPageReply(List<Row> rows, @Nullable RowCursor next) {
         ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_OK).addAllRows(rows);
         return next == null ? reply : reply.setNext(next);
+    }
+
+    private void salvageRows(SalvageRows request, Consumer<ShardQueryReply.Builder> respond) {
+        if (closed) {
+            respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
+        } else {
+            new SalvageReader(server, state, replica).readPage(request, respond);
+        }
     }
 
     private void scanKeys(ScanKeys request, Consumer<ShardQueryReply.Builder> respond) {

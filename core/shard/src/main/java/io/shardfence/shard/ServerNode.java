@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.DiskUsage;
@@ -61,7 +62,7 @@ public final class ServerNode implements Endpoint {
             RaftOptions options) {
         ShardDirectory directory = new ShardDirectory(seed);
         coordinatorLinks = new CoordinatorLinks(env, directory);
-        raftHost = new RaftHost(env, logStore, stateStore, this::openShard, options);
+        raftHost = new RaftHost(env, logStore, stateStore, new ShardFactory(), options);
         server = new ServerContext(
                 env.withNetwork(coordinatorLinks),
                 rules,
@@ -73,7 +74,7 @@ public final class ServerNode implements Endpoint {
                 new ClientReplies(env),
                 new CopyScheduler(env.scheduler(), raftHost.getPacer()));
         shards = new HostedShards(server);
-        stateStore.setCorruptionListener(shards::onCorruption);
+        stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         server.replies().setLatencyListener(raftHost.getPacer()::recordLatency);
     }
 
@@ -156,8 +157,17 @@ public final class ServerNode implements Endpoint {
         shards.getAll().forEach(shard -> shard.onDisconnect(peer));
     }
 
-    private StateMachine openShard(int group, KeyValueStore store, Replica replica) {
-        return shards.open(group, store, replica);
+    /** Forwards to {@link #shards}, which can be created only after the host. */
+    private final class ShardFactory implements StateMachine.Factory {
+        @Override
+        public StateMachine open(int group, KeyValueStore store, Replica replica) {
+            return shards.open(group, store, replica);
+        }
+
+        @Override
+        public void onDamagedState(int group) {
+            shards.onDamagedState(group);
+        }
     }
 
     private void onDataRequest(int peer, DataRequest request) {
@@ -318,7 +328,9 @@ public final class ServerNode implements Endpoint {
                         .setTopologyVersion(getTopology().getVersion())
                         .setDisk(describeDisk())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())
-                        .addAllDamagedShards(shards.listDamagedShards())
+                        .addAllDamagedShards(raftHost.listDamagedGroups())
+                        .addAllRebuildingShards(raftHost.describeRebuilds().stream().map(RebuildStatus::getGroup).toList())
+                        .setStoreDamaged(raftHost.isStoreDamaged())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
                         .addAllLedGroups(raftHost.describeLedGroups()),

@@ -227,14 +227,15 @@ final class ShardReplica implements StateMachine {
                     state.getShard(),
                     cause,
                     replica.getMembers().size() > 1
-                            ? "it will be rebuilt from an undamaged peer"
+                            ? "it keeps its rows until an undamaged peer replaces them"
                             : "it has no other replica to be rebuilt from, so restore a backup");
         }
         replica.requestRebuild();
         abortStoreReads();
     }
 
-    boolean isDamaged() {
+    @Override
+    public boolean isDamaged() {
         return damaged;
     }
 
@@ -290,6 +291,7 @@ final class ShardReplica implements StateMachine {
         proposals.abandonAll();
         scrubDriver.abandonStep();
         senders.closeAll();
+        operations.abortStoreReads();
         operations.retryWaiting();
         receiver.retryWaiting();
     }

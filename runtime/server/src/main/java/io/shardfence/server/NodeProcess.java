@@ -1,5 +1,6 @@
 package io.shardfence.server;
 
+import io.shardfence.protocol.env.DamagedKeysException;
 import java.util.concurrent.Executors;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
@@ -201,7 +202,7 @@ public final class NodeProcess {
     /** Halts without shutdown hooks: state that violates an invariant must not be handed over or saved. */
     private synchronized void haltOnFailure(Throwable failure) {
         try {
-            if (failure instanceof StorageException || failure instanceof UncheckedIOException) {
+            if (failure instanceof StorageException || failure instanceof DamagedKeysException || failure instanceof UncheckedIOException) {
                 LOG.error("{} stops: {}", node.name(), failure.getMessage());
             } else {
                 LOG.error("{} stops after an internal error; please report it with this log", node.name(), failure);

@@ -28,6 +28,7 @@ public final class FakeDisk {
     private final ArrayDeque<Consumer<LogImage>> unsyncedLogWrites = new ArrayDeque<>();
     private final List<Runnable> stalledRequests = new ArrayList<>();
     private final List<Object> activeStalls = new ArrayList<>();
+    private final List<Object> activeReadStalls = new ArrayList<>();
     private final TableImage tableImage = new TableImage();
     private final StateHistory stateHistory = new StateHistory();
     private final SpaceLedger space;
@@ -41,6 +42,7 @@ public final class FakeDisk {
     private boolean congested;
     private boolean writeStalled;
     private boolean corrupt;
+    private boolean blockingReadsIgnoreDamage;
 
     public FakeDisk(FakeScheduler scheduler) {
         this.scheduler = scheduler;
@@ -66,10 +68,19 @@ public final class FakeDisk {
 
     /** Holds syncs, flushes and uncached reads for {@code durationMs}, or until the returned task runs. Stalls may overlap. */
     public Runnable stall(long durationMs) {
+        return addStall(activeStalls, durationMs);
+    }
+
+    /** As {@link #stall}, for uncached reads alone. */
+    public Runnable stallReads(long durationMs) {
+        return addStall(activeReadStalls, durationMs);
+    }
+
+    private Runnable addStall(List<Object> stalls, long durationMs) {
         Object stall = new Object();
-        activeStalls.add(stall);
+        stalls.add(stall);
         Runnable endStall = () -> {
-            activeStalls.remove(stall);
+            stalls.remove(stall);
             List<Runnable> requests = List.copyOf(stalledRequests);
             stalledRequests.clear();
             requests.forEach(Runnable::run);
@@ -112,6 +123,20 @@ public final class FakeDisk {
     /** Damages the state in {@code range}, until a range deletion that encloses it. */
     public void corruptRange(KeyRange range) {
         corruptRanges.add(range);
+    }
+
+    /** As {@link #corruptRange}, but blocking reads still succeed, so that a harness can inspect the rows. */
+    public void corruptRangeForAsynchronousReads(KeyRange range) {
+        corruptRange(range);
+        blockingReadsIgnoreDamage = true;
+    }
+
+    public boolean hasCorruptRange() {
+        return !corruptRanges.isEmpty();
+    }
+
+    boolean doBlockingReadsIgnoreDamage() {
+        return blockingReadsIgnoreDamage;
     }
 
     /** Damages the contents for good. The next read crashes the process, and opening a store throws. */
@@ -207,7 +232,7 @@ public final class FakeDisk {
 
     /** Some reads are slow enough for a write to commit meanwhile. */
     void scheduleRead(FakeProcess process, Runnable completion) {
-        if (activeStalls.isEmpty()) {
+        if (activeStalls.isEmpty() && activeReadStalls.isEmpty()) {
             int factor = random.nextInt(SLOW_READ_ODDS) == 0 ? SLOW_READ_FACTOR : 1;
             process.scheduleUs(factor * random.nextLong(maxSyncDelayUs + 1), completion);
         } else {

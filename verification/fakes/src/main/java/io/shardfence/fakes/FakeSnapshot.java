@@ -26,7 +26,7 @@ final class FakeSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage) {
         List<byte[]> keys = new ArrayList<>();
         List<byte[]> values = new ArrayList<>();
         long[] byteCount = {0};
@@ -35,7 +35,12 @@ final class FakeSnapshot implements StoreSnapshot {
             byteCount[0] += key.length + value.length;
             return fits && keys.add(key) && values.add(value);
         });
-        scheduleCompletion(ranges, () -> onPage.accept(new StorePage(keys, values, nextKey)));
+        scheduleCompletion(ranges, () -> onPage.accept(new StorePage(keys, values, nextKey)), damage -> {
+            int count = (int) keys.stream().takeWhile(key -> Arrays.compareUnsigned(key, damage.start()) < 0).count();
+            if (!closed) {
+                onDamage.accept(new StorePage(keys.subList(0, count), values.subList(0, count), null));
+            }
+        });
     }
 
     @Override
@@ -59,7 +64,7 @@ final class FakeSnapshot implements StoreSnapshot {
             table[0] = table[0].put(newKey, value);
             return true;
         });
-        scheduleCompletion(ranges, () -> onExport.accept(writeTable(table[0], nextKey)));
+        scheduleCompletion(ranges, () -> onExport.accept(writeTable(table[0], nextKey)), damage -> {});
     }
 
     @Override
@@ -91,8 +96,8 @@ final class FakeSnapshot implements StoreSnapshot {
         return refusedKeys.isEmpty() ? null : refusedKeys.get(0);
     }
 
-    private void scheduleCompletion(List<KeyRange> ranges, Runnable completion) {
-        store.scheduleRead(ranges, () -> {
+    private void scheduleCompletion(List<KeyRange> ranges, Runnable completion, Consumer<KeyRange> onDamage) {
+        store.scheduleRead(ranges, onDamage, () -> {
             if (!closed) {
                 completion.run();
             }

@@ -1,5 +1,9 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.env.DamagedKeysException;
+import java.util.Comparator;
+import java.util.Arrays;
+import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
@@ -18,7 +22,9 @@ public final class FakeStateStore implements StateStore {
     private final FakeTableFiles tableFiles;
     private final StateHistory history;
     private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+    private final TreeSet<Long> pendingReadIds = new TreeSet<>();
 
+    private long readCount;
     private StateImage image;
     private @Nullable Consumer<KeyRange> corruptionListener;
     private long uncommittedByteCount;
@@ -76,8 +82,13 @@ public final class FakeStateStore implements StateStore {
         if (disk.getCorruptRanges().isEmpty() && disk.drawCacheHit()) {
             completion.run();
         } else {
+            long readId = ++readCount;
+            pendingReadIds.add(readId);
             scheduleRead(
-                    keys.stream().map(key -> KeyRange.createClosed(key, key)).toList(), completion);
+                    keys.stream().map(key -> KeyRange.createClosed(key, key)).toList(), damage -> pendingReadIds.remove(readId), () -> {
+                        pendingReadIds.remove(readId);
+                        completion.run();
+                    });
         }
     }
 
@@ -177,6 +188,11 @@ public final class FakeStateStore implements StateStore {
     }
 
     @Override
+    public long getOldestReadId() {
+        return pendingReadIds.isEmpty() ? 0 : pendingReadIds.first();
+    }
+
+    @Override
     public DiskUsage getDiskUsage() {
         return disk.getSpace().getUsage();
     }
@@ -213,13 +229,14 @@ public final class FakeStateStore implements StateStore {
         openSnapshotCount--;
     }
 
-    void scheduleRead(List<KeyRange> ranges, Runnable completion) {
+    void scheduleRead(List<KeyRange> ranges, Consumer<KeyRange> onDamage, Runnable completion) {
         disk.scheduleRead(process, () -> {
             KeyRange corruptRange = findCorruptRange(ranges);
             if (corruptRange == null) {
                 completion.run();
             } else if (corruptionListener != null) {
                 corruptionListener.accept(corruptRange);
+                onDamage.accept(corruptRange);
             } else {
                 process.crash();
             }
@@ -227,17 +244,20 @@ public final class FakeStateStore implements StateStore {
     }
 
     private @Nullable KeyRange findCorruptRange(List<KeyRange> ranges) {
-        for (KeyRange corruptRange : disk.getCorruptRanges()) {
-            if (ranges.stream().anyMatch(corruptRange::overlaps)) {
-                return corruptRange;
-            }
-        }
-        return null;
+        return disk.getCorruptRanges().stream()
+                .filter(corruptRange -> ranges.stream().anyMatch(corruptRange::overlaps))
+                .min(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned))
+                .orElse(null);
     }
 
     private void checkReadable(KeyRange range) {
         disk.checkReadable(process);
-        if (findCorruptRange(List.of(range)) != null) {
+        KeyRange corruptRange = disk.doBlockingReadsIgnoreDamage() ? null : findCorruptRange(List.of(range));
+        Consumer<KeyRange> listener = corruptionListener;
+        if (corruptRange != null && listener != null) {
+            process.schedule(0, () -> listener.accept(corruptRange));
+            throw new DamagedKeysException("checksum mismatch in " + range);
+        } else if (corruptRange != null) {
             process.crash();
             throw new DiskFailureException("checksum mismatch in " + range);
         }

@@ -1,5 +1,7 @@
 package io.shardfence.simulator;
 
+import com.google.protobuf.ByteString;
+import java.util.random.RandomGenerator;
 import io.shardfence.protocol.wire.Row;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -270,14 +272,92 @@ class ScrubTest {
         assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
                 .anyMatch(DataResult::isFailure)
                 .noneMatch(result -> result.status() == DataResult.Status.NO_MATCH);
-        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() > 0).getProblemsList())
-                .isNotEmpty();
+        assertAllReplicasAreKeptAsDamaged();
+    }
+
+    @Test
+    void damagedReplicaKeepsItsRowsIfItsPeersHaveDamageThatNoReadHasMet() {
+        startCluster(3, FULL_PAGE_BYTES);
+        damageRow(getLeader(), 1);
+        damageRow(getFollowers().get(0), 2);
+
+        readDamagedRow(getFollowers().get(1));
+
+        assertAllReplicasAreKeptAsDamaged();
+        simulation.waitWhile(() -> Optional.of(simulation.readStatus()).filter(status -> status.getUnavailableShardCount() == 0).map(String::valueOf));
+    }
+
+    @Test
+    void damageThatIsMetWhileAReplicaOpensCostsOnlyThatReplica() {
+        startCluster(3, FULL_PAGE_BYTES);
+        Map<String, String> expected = readRows(getLeader());
+        SimulatedNode node = getFollowers().get(0);
+        simulation.awaitResult(done -> node.getRaftHost().requestFlush(() -> done.accept(true)));
+        node.getProcess().crash();
+        node.getDisk().corruptRange(RaftHost.getGroupRange(0));
+
+        node.start();
+
+        assertThat(node.isRunning()).isTrue();
+        simulation.startCluster();
+        assertAllReplicasHold(expected);
+    }
+
+    @Test
+    void damageThatNoRebuildRemovesLeavesTheNodeUpAndNamesTheRemedy() {
+        startCluster(3, FULL_PAGE_BYTES);
+        SimulatedNode node = getLeader();
+        node.getDisk().corruptRange(new KeyRange(new byte[0], new byte[] {-1}));
+
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
+        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() == 1).getProblems(0)).contains("move the directory aside");
+        assertThat(node.isRunning()).isTrue();
+    }
+
+    /** One replica at a time loses a row silently, or is rebuilt from any peer, in any order with scrubs and restarts. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void scrubNeverDestroysTheLastCopyOfARow(long seed) {
+        startCluster(seed, 3, 4 * SMALL_PAGE_BYTES);
+        RandomGenerator random = cluster.getScheduler().createRandom();
+        List<byte[]> storedKeys = listRowKeys(getLeader());
+        byte[] storedKey = storedKeys.get(random.nextInt(KEY_COUNT));
+        List<SimulatedNode> faultyNodes = new ArrayList<>(getServers());
+        SimulatedNode correctNode = faultyNodes.remove(random.nextInt(3));
+        for (int step = 0; step < 12; step++) {
+            SimulatedNode node = faultyNodes.get(random.nextInt(2));
+            switch (random.nextInt(4)) {
+                case 0 -> node.getStateStore().delete(storedKey);
+                case 1 -> rebuildReplica(node);
+                case 2 -> requestScrub();
+                default -> getServers().get(random.nextInt(3)).getProcess().crash();
+            }
+            cluster.getScheduler().runFor(random.nextInt(1_000));
+            simulation.startCluster();
+        }
+        runScrub();
+
+        if (correctNode.getStateStore().get(storedKey) == null) {
+            assertThat(correctNode.getDisk().getSavedRows().values().stream().flatMap(List::stream))
+                    .anyMatch(row -> ByteString.copyFrom(storedKey).endsWith(row.getKey()));
+        }
+        assertThat(listRowKeys(correctNode)).hasSizeGreaterThanOrEqualTo(KEY_COUNT - 1);
+    }
+
+    private void assertAllReplicasAreKeptAsDamaged() {
+        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() == getServers().size()).getProblemsList())
+                .isNotEmpty()
+                .allMatch(problem -> problem.contains("salvage --shard 0"));
         assertThat(getServers()).allMatch(node -> node.isRunning() && node.findShardState(0) != null);
     }
 
     private void startCluster(int replicaCount, int pageBytes) {
+        startCluster(1, replicaCount, pageBytes);
+    }
+
+    private void startCluster(long seed, int replicaCount, int pageBytes) {
         simulation = new Simulation(
-                1,
+                seed,
                 new ClusterShape(
                         3, replicaCount, 1, replicaCount, 8, 1, 4, false, pageBytes, 4_096, RaftOptions.DEFAULT),
                 RuleSet.PRODUCTION,
@@ -296,11 +376,14 @@ class ScrubTest {
     }
 
     private void rebuildReplica(SimulatedNode node) {
-        byte[] storedKey = listRowKeys(node).get(KEY_COUNT - 1);
-        damageRow(node, KEY_COUNT - 1);
-        node.getStateStore().read(List.of(storedKey), 0, values -> {});
-        simulation.waitUntil("it met the damage", () -> !node.getRaftHost().describeRebuilds().isEmpty());
+        readDamagedRow(node);
         simulation.startCluster();
+    }
+
+    private static void readDamagedRow(SimulatedNode node) {
+        byte[] storedKey = listRowKeys(node).get(0);
+        damageRow(node, 0);
+        node.getStateStore().read(List.of(storedKey), 0, values -> {});
     }
 
     private static List<Row> getSavedRows(SimulatedNode node) {

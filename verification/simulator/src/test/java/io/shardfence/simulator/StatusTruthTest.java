@@ -91,6 +91,23 @@ class StatusTruthTest {
     }
 
     @Test
+    void leaderWhoseReadsHangHandsOverUntilTheyReturn() {
+        SimulatedNode leader = cluster.findShardLeader(0).orElseThrow();
+        Runnable endStall = leader.getDisk().stallReads(Simulation.PROGRESS_TIMEOUT_MS);
+        simulation.runOperations(OperationType.GET, simulation.getAllKeys());
+        cluster.getScheduler().runFor(SETTLING_MS);
+
+        assertThat(cluster.findShardLeader(0).orElseThrow()).isNotSameAs(leader);
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
+        assertNoSpareReplica(leader.getInfo().getName() + " has a hung disk");
+
+        endStall.run();
+        cluster.getScheduler().runFor(SETTLING_MS);
+        assertThat(checkHealth().getOk()).isTrue();
+        assertThat(cluster.findShardLeader(0)).containsSame(leader);
+    }
+
+    @Test
     void coordinatorOnAHungDiskIsNotCounted() {
         int follower = cluster.findCoordinatorLeader().orElseThrow().getId() % 3 + 1;
         cluster.getNode(follower).getDisk().stall(Simulation.PROGRESS_TIMEOUT_MS);

@@ -49,22 +49,28 @@ record ScrubQueries(LeaderContext context) {
     }
 
     private void addDamage(ScrubStatus.Builder status, ShardInfo shard, List<Integer> damagedNodes) {
-        boolean hasSource = shard.getReplicasList().stream()
-                .anyMatch(node ->
-                        !damagedNodes.contains(node) && context.liveness().isReachable(node));
-        String remedy = "no other replica is reachable to rebuild it from; start one";
-        if (hasSource) {
-            remedy = "it is rebuilt from a peer";
-        } else if (damagedNodes.containsAll(shard.getReplicasList())) {
-            remedy = "there is no undamaged replica to rebuild it from; restore a backup";
-        }
         for (int node : damagedNodes) {
             status.setDamagedReplicaCount(status.getDamagedReplicaCount() + 1);
             addProblem(
                     status,
-                    "shard " + shard.getId() + " is damaged on "
-                            + context.liveness().getNodeName(node) + ", and " + remedy);
+                    "shard " + shard.getId() + " is damaged on " + context.liveness().getNodeName(node) + ", and "
+                            + describeRemedy(shard, node));
         }
+    }
+
+    private String describeRemedy(ShardInfo shard, int damagedNode) {
+        List<Integer> sources = shard.getReplicasList().stream()
+                .filter(node -> !context.liveness().getRecentHeartbeat(node).getRebuildingShardsList().contains(shard.getId()))
+                .toList();
+        if (sources.isEmpty()) {
+            return "there is no undamaged replica to rebuild it from; keep every data directory, and save the undamaged"
+                    + " rows with: shardfence salvage --shard " + shard.getId() + " --output FILE";
+        } else if (sources.stream().noneMatch(context.liveness()::isReachable)) {
+            return "no other replica is reachable to rebuild it from; start one";
+        } else if (context.liveness().getRecentHeartbeat(damagedNode).getStoreDamaged()) {
+            return "cannot be rebuilt in that data directory; replace the node, or move the directory aside and restart it";
+        }
+        return "it is rebuilt once a peer has read all its own rows without damage";
     }
 
     private void addProgress(ScrubStatus.Builder status, int shard, ScrubProgress progress) {

@@ -31,6 +31,9 @@ public interface StateStore extends KeyValueStore {
     /** Returns whether the disk is down to its reserve, so that growth should be refused. Deletions still work. */
     boolean isDiskNearlyFull();
 
+    /** Identifies the oldest call of {@link #read} that waits for the disk, or returns 0 if none does. */
+    long getOldestReadId();
+
     DiskUsage getDiskUsage();
 
     /** Returns the files that this store exports to and ingests from. */
@@ -41,7 +44,9 @@ public interface StateStore extends KeyValueStore {
 
     /**
      * Reports damaged table files, instead of stopping the process. {@code listener} gets a range that encloses the
-     * damage, perhaps repeatedly, until the owner deletes it. An asynchronous call that met the damage never completes.
+     * damage, perhaps repeatedly, until the owner deletes it. A range that starts at the empty key means that no deletion
+     * removes the damage. An asynchronous call that met it never completes, and a blocking one throws {@link
+     * DamagedKeysException}.
      */
     void setCorruptionListener(Consumer<KeyRange> listener);
 }

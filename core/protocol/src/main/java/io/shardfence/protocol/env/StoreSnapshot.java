@@ -13,7 +13,12 @@ public interface StoreSnapshot extends AutoCloseable {
     int TABLE_PREFIX_BYTES = 9;
 
     /** Ends the page once it has {@code maxRowCount} rows, or keys and values of {@code maxBytes} or more. */
-    void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage);
+    default void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+        readPage(ranges, maxRowCount, maxBytes, onPage, page -> {});
+    }
+
+    /** If the read meets a damaged block, {@code onDamage} gets the rows before it, and {@code onPage} never runs. */
+    void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage);
 
     /**
      * Writes rows to a table file for {@link KeyValueStore#ingestTable}. Each key loses its first {@code

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.wire.Row;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
@@ -47,6 +48,16 @@ public final class RowSnapshot implements AutoCloseable {
                 Integer.MAX_VALUE,
                 maxBytes,
                 page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
+    }
+
+    /** As {@link #readDecodedPage}. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
+    public void readIntactRows(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage, Consumer<List<Row>> onDamage) {
+        snapshot.readPage(
+                listRanges(from),
+                Integer.MAX_VALUE,
+                maxBytes,
+                page -> onPage.accept(RowPage.decode(page, format::decodeValue)),
+                page -> onDamage.accept(RowPage.decode(page, format::decodeValue).rows()));
     }
 
     /** Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. */

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import java.util.Set;
 import io.shardfence.protocol.env.KeyRange;
 import java.io.IOException;
 import java.util.List;
@@ -26,12 +27,15 @@ import org.slf4j.LoggerFactory;
 final class BackgroundErrors {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
     private static final Pattern TABLE_FILE_NAME = Pattern.compile("/\\d+\\.sst");
+    private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
     private static final long DISK_FULL_DURATION_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final StoreThreads threads;
     private final Supplier<RocksDB> database;
     /** The key range of each damaged table file, by its name. */
     private final Map<String, KeyRange> corruptFiles = new ConcurrentHashMap<>();
+    /** Also holds the damaged files that have been deleted. */
+    private final Set<String> reportedFileNames = ConcurrentHashMap.newKeySet();
 
     private volatile long diskFullTimeNs = System.nanoTime() - DISK_FULL_DURATION_NS;
     private volatile @Nullable Consumer<KeyRange> corruptionListener;
@@ -86,11 +90,14 @@ final class BackgroundErrors {
         return List.copyOf(corruptFiles.values());
     }
 
-    void runReportingCorruption(StoreThreads.Task task) throws RocksDBException, IOException {
+    void runReportingCorruption(StoreThreads.Task task, Runnable onDamage) throws RocksDBException, IOException {
         try {
             task.run();
         } catch (RocksDBException e) {
-            reportCorruption(e);
+            if (!reportCorruption(e)) {
+                throw e;
+            }
+            onDamage.run();
         }
     }
 
@@ -101,26 +108,30 @@ final class BackgroundErrors {
                 LOG.warn("a flush or compaction will be retried: {}", error.getMessage());
             }
             diskFullTimeNs = System.nanoTime();
-        } else {
-            reportCorruption(error);
+        } else if (!reportCorruption(error)) {
+            throw error;
         }
     }
 
-    /** Deleting a range does not unlink a file in level 0, so damage there is fatal. */
-    private void reportCorruption(RocksDBException error) throws RocksDBException {
+    /** Returns false if {@code error} is not damage in a table file, or if nobody listens for that. */
+    boolean reportCorruption(RocksDBException error) {
         Consumer<KeyRange> listener = corruptionListener;
         Matcher name = TABLE_FILE_NAME.matcher(String.valueOf(error.getMessage()));
         if (listener == null || !StateDatabase.isCorruption(error.getStatus()) || !name.find()) {
-            throw error;
+            return false;
         }
-        LiveFileMetaData file = database.get().getLiveFilesMetaData().stream()
-                .filter(candidate -> candidate.fileName().equals(name.group()) && candidate.level() > 0)
-                .findAny()
-                .orElseThrow(() -> error);
-        KeyRange range = KeyRange.createClosed(file.smallestKey(), file.largestKey());
-        if (corruptFiles.put(file.fileName(), range) == null) {
-            LOG.error("the keys {} are damaged: {}", range, error.getMessage());
+        for (LiveFileMetaData file : database.get().getLiveFilesMetaData()) {
+            if (file.fileName().equals(name.group())) {
+                // Deleting a range does not unlink a file in level 0, and no later file can be compacted past it.
+                KeyRange range =
+                        file.level() == 0 ? ALL_KEYS : KeyRange.createClosed(file.smallestKey(), file.largestKey());
+                corruptFiles.put(file.fileName(), range);
+                if (reportedFileNames.add(file.fileName())) {
+                    LOG.error("the keys {} are damaged: {}", range, error.getMessage());
+                }
+                threads.runOnLogicThread(() -> listener.accept(range));
+            }
         }
-        threads.runOnLogicThread(() -> listener.accept(range));
+        return reportedFileNames.contains(name.group());
     }
 }

@@ -1,5 +1,8 @@
 package io.shardfence.storage.rocks;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Objects;
 import io.shardfence.protocol.env.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +24,8 @@ final class PointReader {
     private final StateDatabase database;
     private final StoreThreads threads;
     private final BackgroundErrors errors;
+    private final AtomicLong readCount = new AtomicLong();
+    private final ConcurrentSkipListSet<Long> runningReadIds = new ConcurrentSkipListSet<>();
     private final Holder<byte[]> cachedValue = new Holder<>();
 
     PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors) {
@@ -31,7 +36,7 @@ final class PointReader {
 
     byte @Nullable [] readBlocking(KeyLookup lookup) throws RocksDBException {
         // Not multiGetAsList, which reports a failed read as a missing key.
-        return lookup.awaitIsInOverlay(threads) ? lookup.getOverlayValue() : database.rocks.get(lookup.key());
+        return lookup.awaitIsInOverlay(threads) ? lookup.getOverlayValue() : trackRead(() -> database.rocks.get(lookup.key()));
     }
 
     void read(Overlay overlay, List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
@@ -49,7 +54,7 @@ final class PointReader {
                     if (pendingCount.decrementAndGet() == 0) {
                         threads.runOnLogicThread(() -> onValues.accept(results.values));
                     }
-                }));
+                }, () -> {}));
             }
         }
         if (pendingCount.decrementAndGet() == 0) {
@@ -57,12 +62,26 @@ final class PointReader {
         }
     }
 
+    long getOldestReadId() {
+        return Objects.requireNonNullElse(runningReadIds.ceiling(0L), 0L);
+    }
+
     /** Copies no value to the heap. */
     private byte @Nullable [] readExistence(KeyLookup lookup) throws RocksDBException {
         if (lookup.awaitIsInOverlay(threads)) {
             return lookup.getOverlayValue();
         }
-        return database.rocks.get(lookup.key(), EMPTY_BUFFER) == RocksDB.NOT_FOUND ? null : KeyValueStore.OMITTED_VALUE;
+        return trackRead(() -> database.rocks.get(lookup.key(), EMPTY_BUFFER) == RocksDB.NOT_FOUND ? null : KeyValueStore.OMITTED_VALUE);
+    }
+
+    private byte @Nullable [] trackRead(DatabaseRead read) throws RocksDBException {
+        long readId = readCount.incrementAndGet();
+        runningReadIds.add(readId);
+        try {
+            return read.readValue();
+        } finally {
+            runningReadIds.remove(readId);
+        }
     }
 
     private boolean readFromMemory(KeyLookup lookup, Results results, int index) {
@@ -84,6 +103,10 @@ final class PointReader {
         results.logicThreadByteCount += value.length;
         results.setValue(index, value);
         return true;
+    }
+
+    private interface DatabaseRead {
+        byte @Nullable [] readValue() throws RocksDBException;
     }
 
     /** The values of one call. Each index is set once, by any thread. */

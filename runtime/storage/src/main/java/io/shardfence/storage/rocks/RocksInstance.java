@@ -77,8 +77,7 @@ final class RocksInstance implements AutoCloseable {
 
     StorageException createError(String action, RocksDBException cause) {
         String message = "cannot " + action + " " + directory;
-        Status status = cause.getStatus();
-        return status != null && status.getCode() == Status.Code.Corruption
+        return StateDatabase.isCorruption(cause.getStatus())
                 ? StorageException.forCorruption(message + ": " + cause.getMessage())
                 : new StorageException(message, cause);
     }

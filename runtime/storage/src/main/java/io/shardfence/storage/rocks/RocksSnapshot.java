@@ -42,11 +42,12 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {
+    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
-        submitCall(context.threads().pageReaders, () -> {
-            List<byte[]> keys = new ArrayList<>();
-            List<byte[]> values = new ArrayList<>();
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        Runnable deliverIntactRows = () -> deliverPage(new StorePage(keys, values, null), onDamage);
+        submitCall(context.threads().pageReaders, deliverIntactRows, () -> {
             long[] byteCount = {0};
             byte[] nextKey = visitRows(checkedRanges, ReadOptions::new, (key, cursor) -> {
                 if (keys.size() >= maxRowCount || byteCount[0] >= maxBytes) {
@@ -58,11 +59,15 @@ final class RocksSnapshot implements StoreSnapshot {
                 byteCount[0] += key.length + value.length;
                 return true;
             });
-            context.threads().runOnLogicThread(() -> {
-                if (!closed) {
-                    onPage.accept(new StorePage(keys, values, nextKey));
-                }
-            });
+            deliverPage(new StorePage(keys, values, nextKey), onPage);
+        });
+    }
+
+    private void deliverPage(StorePage page, Consumer<StorePage> callback) {
+        context.threads().runOnLogicThread(() -> {
+            if (!closed) {
+                callback.accept(page);
+            }
         });
     }
 
@@ -76,7 +81,7 @@ final class RocksSnapshot implements StoreSnapshot {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         boolean hasSpace = context.tableFiles()
                 .hasTemporarySpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
-        submitCall(context.threads().exporters, () -> {
+        submitCall(context.threads().exporters, () -> {}, () -> {
             TableExport export =
                     hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.FAILED;
             context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
@@ -136,12 +141,12 @@ final class RocksSnapshot implements StoreSnapshot {
         return null;
     }
 
-    private void submitCall(StoreThreads.Pool pool, StoreThreads.Task call) {
+    private void submitCall(StoreThreads.Pool pool, Runnable onDamage, StoreThreads.Task call) {
         referenceCount.incrementAndGet();
         pool.submit(() -> {
             try {
                 if (!closed) {
-                    context.errors().runReportingCorruption(call);
+                    context.errors().runReportingCorruption(call, onDamage);
                 }
             } finally {
                 releaseReference();

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
@@ -93,7 +94,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         try {
             return reader.readBlocking(overlay.lookUp(checkKey(key)));
         } catch (RocksDBException e) {
-            throw database.instance.createError("read", e);
+            throw createReadError("read", e);
         }
     }
 
@@ -117,7 +118,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                 key = cursor.advance();
             }
         } catch (RocksDBException e) {
-            throw database.instance.createError("scan", e);
+            throw createReadError("scan", e);
         }
     }
 
@@ -205,6 +206,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
+    public long getOldestReadId() {
+        return reader.getOldestReadId();
+    }
+
+    @Override
     public DiskUsage getDiskUsage() {
         return monitor.getUsage();
     }
@@ -234,6 +240,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private void pollFlusher() throws RocksDBException {
         flusher.poll();
         threads.writer.schedule(Reclaimer.ROUND_INTERVAL_MS, this::pollFlusher);
+    }
+
+    private RuntimeException createReadError(String action, RocksDBException cause) {
+        StorageException error = database.instance.createError(action, cause);
+        return errors.reportCorruption(cause) ? new DamagedKeysException(String.valueOf(error.getMessage())) : error;
     }
 
     private void submitAfterWrites(StoreThreads.Task task) {

@@ -1,5 +1,9 @@
 package io.shardfence.storage.rocks;
 
+import java.util.stream.IntStream;
+import org.rocksdb.Status;
+import java.util.function.Predicate;
+import io.shardfence.protocol.env.DamagedKeysException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,6 +145,47 @@ class RocksStateStoreTest {
         }
     }
 
+    /** The texts are those of RocksDB, with an injected EIO and at the descriptor limit. */
+    @Test
+    void onlyAFailedReadOfABlockCountsAsDamage() {
+        Predicate<String> isDamage = text -> StateDatabase.isCorruption(new Status(Status.Code.IOError, Status.SubCode.None, text));
+
+        assertThat(isDamage)
+                .accepts("While pread offset 8192 len 20480: state/000008.sst: Input/output error")
+                .rejects("While open a file for random read: state/000008.sst: Too many open files");
+    }
+
+    @Test
+    void damageInLevel0IsReportedForAllKeys() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(1, 100);
+        }
+        damageLargestTable(50_000);
+        try (StoreDriver driver = openStore()) {
+            KeyRange reported = driver.waitForResult(listener -> {
+                driver.store.setCorruptionListener(listener);
+                driver.store.read(IntStream.range(0, 100).mapToObj(index -> StoreDriver.createKey(1, index)).toList(), 0, values -> {});
+            });
+
+            assertThat(reported.start()).isEmpty();
+        }
+    }
+
+    @Test
+    void blockingReadReportsDamageAndTheStoreContinues() throws IOException {
+        KeyRange damagedRows = writeCorruptTable();
+        try (StoreDriver driver = openStore()) {
+            KeyRange reported = driver.waitForResult(listener -> {
+                driver.store.setCorruptionListener(listener);
+                assertThatThrownBy(() -> driver.store.get(damagedRows.start()))
+                        .isInstanceOf(DamagedKeysException.class);
+            });
+
+            assertThat(reported).isEqualTo(damagedRows);
+            driver.loadRows(2, 10);
+        }
+    }
+
     @Test
     void missingTableFileIsRefusedAtOpen() throws IOException {
         try (StoreDriver driver = openStore()) {
@@ -249,11 +294,15 @@ class RocksStateStoreTest {
             driver.ingestRows(1, 0, 500);
             driver.flush();
         }
+        damageLargestTable(500);
+        return KeyRange.createClosed(StoreDriver.createKey(1, 0), StoreDriver.createKey(1, 499));
+    }
+
+    private void damageLargestTable(int offset) throws IOException {
         File table = Collections.max(StoreDriver.listTableFiles(directory), Comparator.comparing(File::length));
         byte[] bytes = Files.readAllBytes(table.toPath());
-        bytes[500] ^= 1;
+        bytes[offset] ^= 1;
         Files.write(table.toPath(), bytes);
-        return KeyRange.createClosed(StoreDriver.createKey(1, 0), StoreDriver.createKey(1, 499));
     }
 
     private StoreDriver openStore() {

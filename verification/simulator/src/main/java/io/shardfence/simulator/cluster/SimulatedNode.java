@@ -147,6 +147,7 @@ public final class SimulatedNode {
     /** Returns whether the node runs, hosts every group that {@code topology} gives it, and waits for no peer or snapshot. */
     public boolean isRecovered(Topology topology) {
         if (!isRunning()
+                || disk.hasCorruptRange()
                 || !getRaftHost().getWaitingReplicas().isEmpty()
                 || !getRaftHost().describeRebuilds().isEmpty()) {
             return false;

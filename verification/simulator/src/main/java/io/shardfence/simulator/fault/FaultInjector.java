@@ -114,6 +114,7 @@ public final class FaultInjector {
         boolean damagesDisk = kind == FaultKind.TABLE_FILE_DAMAGE
                 || kind == FaultKind.OLD_DISK
                 || kind == FaultKind.EMPTY_DISK
+                || kind == FaultKind.BLOCK_DAMAGE
                 || kind == FaultKind.CORRUPT_DISK;
         if (!active || activeFaults.size() >= MAX_ACTIVE_FAULT_COUNT || (damagesDisk && !wrongDisks.canDamage(node))) {
             return;
@@ -179,6 +180,8 @@ public final class FaultInjector {
             case EXPORT_DAMAGE -> NodeFaults.damageExports(node);
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
+            case READ_STALL -> node.getDisk().stallReads(durationMs);
+            case BLOCK_DAMAGE -> wrongDisks.damageBlocks(node);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);
             case NO_SPACE_FOR_TABLE_FILES -> {
                 if (!node.isRunning()) {

@@ -36,6 +36,10 @@ public enum FaultKind {
     /** Keeps new topologies from the target, so that it acts on an old one. */
     TOPOLOGY_LOSS(3),
     DISK_STALL(3),
+    /** The disk holds uncached reads, and goes on syncing. */
+    READ_STALL(1),
+    /** Damages the blocks of one replica, which must be rebuilt while its node runs on. */
+    BLOCK_DAMAGE(2),
     DISK_CONGESTION(1),
     NO_SPACE_FOR_TABLE_FILES(2),
     WRITE_STALL(1),

@@ -1,5 +1,7 @@
 package io.shardfence.simulator.fault;
 
+import io.shardfence.raft.RaftHost;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.fakes.FakeTableFiles.Damage;
@@ -18,6 +20,7 @@ import java.util.random.RandomGenerator;
 /** Gives nodes old, empty and corrupt disks, within the promised limit of one such disk in a group at a time. */
 final class WrongDisks {
     private static final long COPY_INTERVAL_MS = 300;
+    private static final long DAMAGE_READ_INTERVAL_MS = 200;
     private static final int MAX_COPY_COUNT = 4;
     private static final int MIN_GROUP_SIZE = 3;
 
@@ -78,6 +81,24 @@ final class WrongDisks {
                 installEmptyDisk(node).run();
             }
         };
+    }
+
+    /** From the fault's end, the damage is read until it is gone, as a compaction would read it. */
+    Runnable damageBlocks(SimulatedNode node) {
+        if (!node.isRunning() || node.getShardViews().isEmpty()) {
+            return () -> {};
+        }
+        damagedNodes.put(node.getInfo().getRole(), node);
+        KeyRange range = RaftHost.getGroupRange(Draws.pickOne(random, node.getShardViews()).shard());
+        node.getDisk().corruptRangeForAsynchronousReads(range);
+        return () -> readUntilRepaired(node, range);
+    }
+
+    private void readUntilRepaired(SimulatedNode node, KeyRange range) {
+        if (node.getDisk().hasCorruptRange()) {
+            node.getProcess().defer(() -> node.getStateStore().read(List.of(range.start()), 0, values -> {}));
+            cluster.getScheduler().schedule(DAMAGE_READ_INTERVAL_MS, () -> readUntilRepaired(node, range));
+        }
     }
 
     Runnable damageTableFiles(SimulatedNode node) {

@@ -1,0 +1,30 @@
+package io.shardfence.raft;
+
+/** Detects a disk that does not answer the state store's reads, whether or not it still syncs the log. */
+final class ReadMonitor {
+    private final HostContext host;
+    private long oldestReadId;
+    private long firstSeenMs;
+    private boolean hung;
+
+    ReadMonitor(HostContext host) {
+        this.host = host;
+    }
+
+    boolean isHung() {
+        return hung;
+    }
+
+    void onTick() {
+        long readId = host.stateStore.getOldestReadId();
+        if (readId == 0 || readId != oldestReadId) {
+            oldestReadId = readId;
+            firstSeenMs = host.getNowMs();
+        }
+        if (hung != (host.getNowMs() - firstSeenMs >= LogSyncer.DISK_HANG_TIMEOUT_MS)) {
+            hung = !hung;
+            // An idle group gets no tick, and so would not hand over.
+            host.groups.values().forEach(RaftGroup::requestFlush);
+        }
+    }
+}
