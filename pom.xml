@@ -20,6 +20,7 @@
     <module>runtime/storage</module>
     <module>runtime/server</module>
     <module>client</module>
+    <module>runtime/backup</module>
     <module>cli</module>
     <module>verification/model</module>
     <module>verification/fakes</module>

@@ -15,6 +15,11 @@
     </dependency>
     <dependency>
       <groupId>io.shardfence</groupId>
+      <artifactId>shardfence-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.shardfence</groupId>
       <artifactId>shardfence-api</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -11,6 +11,10 @@ groups:
         expr: max(shardfence_restore_unfinished) == 1
         annotations:
           summary: A restore runs or was interrupted, so the cluster refuses reads, writes and backups.
+      - alert: ShardfenceBackupOverdue
+        expr: max(shardfence_backup_age_seconds) > 36 * 3600
+        annotations:
+          summary: The newest finished backup is over 36 hours old. The metric exists from the first backup on.
       - alert: ShardfenceNoCoordinatorLeader
         expr: absent(shardfence_term)
         for: 1m

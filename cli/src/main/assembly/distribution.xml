@@ -32,6 +32,8 @@
       <scope>runtime</scope>
       <excludes>
         <exclude>org.bouncycastle:*</exclude>
+        <exclude>software.amazon.*:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
@@ -55,6 +57,14 @@
           <include>META-INF/native/*.so</include>
         </includes>
       </unpackOptions>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/s3</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>software.amazon.*:*</include>
+        <include>org.reactivestreams:*</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

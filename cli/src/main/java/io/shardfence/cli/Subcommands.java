@@ -42,6 +42,8 @@ final class Subcommands {
         CLASS_NAMES.put("backup", "io.shardfence.cli.backup.BackupCommand");
         CLASS_NAMES.put("verify", "io.shardfence.cli.backup.VerifyCommand");
         CLASS_NAMES.put("restore", "io.shardfence.cli.backup.RestoreCommand");
+        CLASS_NAMES.put("export", "io.shardfence.cli.backup.ExportCommand");
+        CLASS_NAMES.put("import", "io.shardfence.cli.backup.ImportCommand");
         CLASS_NAMES.put("node", "io.shardfence.cli.membership.NodeCommand");
         CLASS_NAMES.put("shard", "io.shardfence.cli.membership.ShardCommand");
         CLASS_NAMES.put("scrub", "io.shardfence.cli.membership.ScrubCommand");

@@ -2,57 +2,179 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.Backup;
+import io.shardfence.api.backup.BackupCut;
+import io.shardfence.api.backup.BackupEvents;
 import io.shardfence.api.backup.BackupSet;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.job.RepositoryBackup;
+import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.hold.OwnHold;
 import io.shardfence.cli.hold.SignalGuard;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandIds;
+import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.BackupEvent;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "backup", description = "Stop under a new hold, snapshot every shard, verify, and start.")
+@Command(
+        name = "backup",
+        description = "Cut every shard at one instant under a short hold, and save the cut.",
+        subcommands = {ListBackupsCommand.class, PruneBackupsCommand.class})
 public final class BackupCommand extends ClusterCommand {
     private static final int MAX_CLIENT_COUNT = 4;
+    /** With the timer's and the log's delays, a write waits at most 250 ms. */
+    private static final Duration DEFAULT_MAX_PAUSE = Duration.ofMillis(200);
+    /** Snapshot files are valid without being one instant, so {@code --output} does not insist on it for long. */
+    private static final Duration OUTPUT_RETRY_DURATION = Duration.ofSeconds(5);
+
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    /** The attempts take up to one timeout, and the last of them has three rounds. */
+    private static final int TIMEOUTS_PER_HOLD = 4;
+
+    @Mixin
+    private RepositoryOptions repositoryOptions;
+
+    @Option(names = "--full", description = "With --repository: upload every row, even if the repository has a backup.")
+    private boolean full;
 
     @Option(
             names = "--output",
-            required = true,
             paramLabel = "DIR",
-            description = "The directory to write. It is created if needed, and must hold no snapshot.")
-    private Path output;
+            description = "In place of --repository: download snapshots into DIR, which must hold none.")
+    private @Nullable Path output;
 
     @Option(names = "--hold", paramLabel = "NAME", description = "The name of its hold (default: backup).")
     private String holdName = "backup";
 
+    @Option(
+            names = "--max-pause",
+            paramLabel = "DURATION",
+            converter = Durations.class,
+            description = "How long one attempt at the cut may pause writes, up to 1s (default: 200ms).")
+    private Duration maxPause = DEFAULT_MAX_PAUSE;
+
+    private final String stopId = CommandIds.generateId("backup");
+    private boolean oneInstant;
+    private long holdMs;
+
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        Backup backup = Backup.prepareDirectory(output);
-        String stopId = CommandIds.generateId("backup");
-        BackupSet snapshots;
-        List<ShardfenceClient> clients = new ArrayList<>();
-        try (SignalGuard unused = new SignalGuard();
-                OwnHold hold = createHold(admin, stopId)) {
-            while (clients.size() < getClientCount()) {
-                clients.add(ShardfenceClient.connect(getClusterFile(), getTimeout()));
+        if (repositoryOptions.isPresent() == (output != null)) {
+            throw new IllegalArgumentException("give either --repository or --output");
+        } else if (output != null && repositoryOptions.hasKey()) {
+            throw new IllegalArgumentException("--output does not encrypt; use --repository, or give no key file");
+        } else if (maxPause.toMillis() > Limits.MAX_CUT_PAUSE_MS) {
+            throw new IllegalArgumentException("--max-pause must be at most " + Limits.MAX_CUT_PAUSE_MS + "ms");
+        }
+        try (SignalGuard unused = new SignalGuard()) {
+            if (output != null) {
+                downloadSnapshots(admin, output);
+            } else {
+                addToRepository(admin);
             }
-            hold.placeHold();
-            snapshots = backup.writeSnapshots(clients, admin.getStatus().getShardCount());
-            hold.releaseUnbrokenHold();
+        }
+        return ExitCodes.OK;
+    }
+
+    private void addToRepository(AdminClient admin) throws IOException, InterruptedException {
+        try (Repository repository = Repository.openOrCreate(
+                        repositoryOptions.createAccess(), admin.getBriefStatus().getClusterId());
+                ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            BackupManifest manifest = new RepositoryBackup(admin, client, repository, getTimeout(), this::printNotice)
+                    .addBackup(full, cut -> {
+                        StatusReply status = takeCut(admin, client, cut, getTimeout());
+                        if (!oneInstant) {
+                            throw Failures.createRetryable(describeMissedInstant());
+                        }
+                        return status;
+                    });
+            printReport(BackupReports.createResultTree(repository, manifest), BackupReports.formatUpload(manifest));
+        }
+    }
+
+    private void downloadSnapshots(AdminClient admin, Path directory) throws IOException, InterruptedException {
+        Backup backup = Backup.prepareDirectory(directory);
+        List<ShardfenceClient> clients = Stream.generate(() -> ShardfenceClient.connect(getClusterFile(), getTimeout()))
+                .limit(getClientCount())
+                .toList();
+        try (BackupCut cut = new BackupCut(clients.get(0), stopId, List.of())) {
+            StatusReply status =
+                    takeCut(admin, clients.get(0), cut, Collections.min(List.of(OUTPUT_RETRY_DURATION, getTimeout())));
+            if (!oneInstant) {
+                printNotice("warning: these snapshots are not one instant of the cluster: " + describeMissedInstant());
+            }
+            BackupSet snapshots = backup.writeSnapshots(clients, cut, status, stopId);
+            Outcome recorded =
+                    BackupEvents.recordEvent(admin, stopId, BackupEvent.BACKUP_EVENT_FINISH, status.getTimeUs());
+            if (recorded.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+                printNotice("warning: the backup age metric may not count this backup: " + recorded.getReason());
+            }
+            printReport(
+                    BackupReports.createTree(directory, snapshots),
+                    BackupReports.formatSummary("wrote and verified", directory, snapshots));
         } finally {
             clients.forEach(ShardfenceClient::close);
         }
-        Map<String, Object> tree = BackupReports.createTree(output, snapshots);
+    }
+
+    private StatusReply takeCut(AdminClient admin, ShardfenceClient client, BackupCut cut, Duration retryDuration)
+            throws InterruptedException {
+        connectToLeaders(admin, client);
+        try (OwnHold hold = createHold(admin)) {
+            long startNs = System.nanoTime();
+            hold.placeHold();
+            StatusReply status = admin.getBriefStatus();
+            oneInstant = cut.takeCut(status, maxPause, retryDuration);
+            hold.releaseUnbrokenHold();
+            holdMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+            return status;
+        }
+    }
+
+    /** Keeps the handshakes out of the hold. The cut reports a shard that does not answer. */
+    private static void connectToLeaders(AdminClient admin, ShardfenceClient client) throws InterruptedException {
+        CompletableFuture<?>[] replies = IntStream.range(
+                        0, admin.getBriefStatus().getShardCount())
+                .mapToObj(client::listChunks)
+                .toArray(CompletableFuture<?>[]::new);
+        Failures.awaitResult(
+                CompletableFuture.allOf(replies)
+                        .orTimeout(CONNECT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                        .handle((unused, failure) -> true),
+                "connect");
+    }
+
+    private String describeMissedInstant() {
+        return "in every attempt, a write followed the cut of its shard before that was confirmed; if round trips or log syncs are slow, raise --max-pause from "
+                + Durations.formatMillis(maxPause.toMillis());
+    }
+
+    private void printReport(Map<String, Object> tree, String text) {
         tree.put("stop_id", stopId);
-        printResult(tree, () -> BackupReports.formatSummary("wrote and verified", output, snapshots));
-        return ExitCodes.OK;
+        tree.put("hold_ms", holdMs);
+        tree.put("one_instant", oneInstant);
+        printResult(tree, () -> text);
     }
 
     /** A client's thread and its file writers occupy two cores. */
@@ -60,13 +182,16 @@ public final class BackupCommand extends ClusterCommand {
         return Math.max(1, Math.min(MAX_CLIENT_COUNT, Runtime.getRuntime().availableProcessors() / 2));
     }
 
-    private OwnHold createHold(AdminClient admin, String stopId) {
+    private OwnHold createHold(AdminClient admin) {
         String releaseCommand = formatCommand("start --stop-id " + stopId);
+        long releaseAfterMs = TIMEOUTS_PER_HOLD * getTimeout().toMillis();
         // Printed first, because nothing can be printed after SIGKILL.
-        printNotice("stopping with id " + stopId + "; if this process is killed, run: " + releaseCommand);
+        printNotice("stopping with id " + stopId + "; if this process is killed, the hold ends after "
+                + Durations.formatMillis(releaseAfterMs) + ", or run: " + releaseCommand);
         StopCommand stop = StopCommand.newBuilder()
                 .setHold(holdName)
                 .setReason("shardfence backup")
+                .setReleaseAfterMs(releaseAfterMs)
                 .build();
         return new OwnHold(admin, stopId, stop, releaseCommand, this::printNotice);
     }

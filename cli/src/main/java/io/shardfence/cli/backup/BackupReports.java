@@ -1,8 +1,11 @@
 package io.shardfence.cli.backup;
 
 import io.shardfence.api.backup.BackupSet;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -13,8 +16,7 @@ final class BackupReports {
     private BackupReports() {}
 
     static Map<String, Object> createTree(Path path, Header header, long rowCount, long byteCount) {
-        Map<String, Object> tree = new LinkedHashMap<>();
-        tree.put("outcome", Map.of("status", "ok"));
+        Map<String, Object> tree = createOkTree();
         tree.put("path", path.toString());
         tree.put("cluster_id", header.clusterId());
         tree.put("map_version", header.mapVersion());
@@ -40,5 +42,54 @@ final class BackupReports {
         return verb + " " + Text.escapeUnprintable(directory.toString()) + ": "
                 + Text.formatCount(backup.getSnapshots().size(), "shard") + ", "
                 + formatContents(backup.getFirstHeader(), backup.getRowCount(), backup.getByteCount());
+    }
+
+    static Map<String, Object> createManifestTree(BackupManifest manifest) {
+        Map<String, Object> tree = new LinkedHashMap<>();
+        tree.put("backup", manifest.getBackupId());
+        tree.put("time_us", manifest.getTimeUs());
+        tree.put("map_version", manifest.getMapVersion());
+        tree.put("incremental", manifest.getLayersCount() > 1);
+        tree.put("uploaded_row_count", manifest.getUploadedRowCount());
+        tree.put("added_byte_count", manifest.getAddedByteCount());
+        tree.put("total_byte_count", manifest.getTotalByteCount());
+        return tree;
+    }
+
+    static Map<String, Object> createResultTree(Repository repository, BackupManifest manifest) {
+        Map<String, Object> tree = createOkTree();
+        tree.put("repository", repository.getAccess().getLocation());
+        tree.put("cluster_id", repository.getClusterId());
+        tree.putAll(createManifestTree(manifest));
+        return tree;
+    }
+
+    static Map<String, Object> createOkTree() {
+        return new LinkedHashMap<>(Map.of("outcome", Map.of("status", "ok")));
+    }
+
+    static Map<String, Object> addCounts(Map<String, Object> tree, RowCounter counter) {
+        tree.put("row_count", counter.getRowCount());
+        tree.put("byte_count", counter.getByteCount());
+        return tree;
+    }
+
+    static String formatCounts(RowCounter counter) {
+        return Text.formatCount(counter.getRowCount(), "row") + ", " + Sizes.formatBytes(counter.getByteCount());
+    }
+
+    static String formatKind(BackupManifest manifest) {
+        return manifest.getLayersCount() > 1 ? "incremental" : "full";
+    }
+
+    static String formatBackup(BackupManifest manifest) {
+        return "backup " + manifest.getBackupId() + " (" + formatKind(manifest) + ", taken "
+                + Text.formatTime(manifest.getTimeUs()) + ")";
+    }
+
+    static String formatUpload(BackupManifest manifest) {
+        return "added " + formatBackup(manifest) + ": "
+                + Text.formatCount(manifest.getUploadedRowCount(), manifest.getLayersCount() > 1 ? "change" : "row")
+                + " in " + Sizes.formatBytes(manifest.getAddedByteCount());
     }
 }

@@ -3,15 +3,23 @@ package io.shardfence.cli.backup;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
+import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.job.RepositoryRestore;
+import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "Until it ends, the cluster refuses reads, writes and backups."
         })
 public final class RestoreCommand extends ChangeCommand {
-    @Parameters(paramLabel = "DIR", arity = "0..1", description = "The directory of snapshots.")
+    @Parameters(paramLabel = "DIR", arity = "0..1", description = "In place of --repository: a directory of snapshots.")
     private @Nullable Path directory;
 
     @Option(
@@ -31,10 +39,16 @@ public final class RestoreCommand extends ChangeCommand {
                     "Give up the unfinished restore. The cluster then serves the rows that were loaded, and reports the others as not found.")
     private boolean abandon;
 
+    @Mixin
+    private RepositoryOptions.WithBackup repositoryOptions;
+
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        if (abandon == (directory != null)) {
-            throw new IllegalArgumentException("give either DIR or --abandon");
+        if (Collections.frequency(List.of(abandon, directory != null, repositoryOptions.isPresent()), true) != 1) {
+            throw new IllegalArgumentException("give one of DIR, --repository and --abandon");
+        }
+        if (repositoryOptions.isPresent()) {
+            return restoreRepository(admin);
         }
         if (directory != null) {
             return restoreDirectory(admin, directory);
@@ -47,14 +61,38 @@ public final class RestoreCommand extends ChangeCommand {
     private int restoreDirectory(AdminClient admin, Path source) throws IOException, InterruptedException {
         BackupSet backup = BackupSet.verifyDirectory(source);
         printNotice(BackupReports.formatSummary("verified", source, backup));
-        Restore.Result result;
-        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            result = Restore.restoreBackup(admin, client, backup);
+        Restore.Result result = restoreBackup(admin, backup);
+        return reportResult(
+                result,
+                BackupReports.createTree(source, backup),
+                verb -> BackupReports.formatSummary(verb, source, backup));
+    }
+
+    private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
+        try (Repository repository = repositoryOptions.openRepository()) {
+            BackupManifest manifest = repositoryOptions.readManifest(repository);
+            RepositoryRestore source = new RepositoryRestore(admin, repository, manifest, getTimeout());
+            printNotice("found every file of " + BackupReports.formatBackup(manifest));
+            Restore.Result result = restoreBackup(admin, source);
+            return reportResult(
+                    result,
+                    BackupReports.addCounts(BackupReports.createResultTree(repository, manifest), source.getCounter()),
+                    verb -> verb + " " + BackupReports.formatBackup(manifest) + ": "
+                            + BackupReports.formatCounts(source.getCounter()));
         }
-        Map<String, Object> tree = BackupReports.createTree(source, backup);
+    }
+
+    private Restore.Result restoreBackup(AdminClient admin, RestoreSource source)
+            throws IOException, InterruptedException {
+        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            return Restore.restoreBackup(admin, client, source);
+        }
+    }
+
+    private int reportResult(Restore.Result result, Map<String, Object> tree, UnaryOperator<String> formatWithVerb) {
         tree.put("result", result.name().toLowerCase(Locale.ROOT));
         String verb = result == Restore.Result.ALREADY_RESTORED ? "the cluster already holds exactly" : "restored";
-        printResult(tree, () -> BackupReports.formatSummary(verb, source, backup));
+        printResult(tree, () -> formatWithVerb.apply(verb));
         return ExitCodes.OK;
     }
 }

@@ -8,7 +8,6 @@ import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.DurableFiles;
-import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -33,12 +32,17 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "salvage",
-        description = "Save every row that some replica of a damaged shard can still read. Exit 3 if any range is lost.")
+        description =
+                "Save every row that some replica of a damaged shard can still read. Exit 3 if any range is lost.")
 public final class SalvageCommand extends ClusterCommand {
     @Option(names = "--shard", required = true, paramLabel = "N", description = "The shard.")
     private int shard;
 
-    @Option(names = "--output", required = true, paramLabel = "FILE", description = "The new JSON Lines file, for `import`.")
+    @Option(
+            names = "--output",
+            required = true,
+            paramLabel = "FILE",
+            description = "The new JSON Lines file, for `import`.")
     private Path output;
 
     private final List<String> warnings = new ArrayList<>();
@@ -49,7 +53,8 @@ public final class SalvageCommand extends ClusterCommand {
     protected int runCommand(AdminClient admin) throws IOException {
         Topology topology = admin.getTopology();
         if (shard < 0 || shard >= topology.getShardsCount()) {
-            throw new IllegalArgumentException("there is no shard " + shard + "; the shard count is " + topology.getShardsCount());
+            throw new IllegalArgumentException(
+                    "there is no shard " + shard + "; the shard count is " + topology.getShardsCount());
         } else if (Files.exists(output)) {
             throw new IllegalArgumentException("--output " + output + " exists");
         }
@@ -76,12 +81,15 @@ public final class SalvageCommand extends ClusterCommand {
             if (!topology.getShards(shard).getReplicasList().contains(node.getId())) {
                 continue;
             }
-            ReplicaReader reader = request -> client.salvageRows(topology, shard, node.getId(), request).join();
+            ReplicaReader reader = request ->
+                    client.salvageRows(topology, shard, node.getId(), request).join();
             try {
-                SalvagePage page = reader.readPage(SalvageRows.getDefaultInstance()).getSalvage();
+                SalvagePage page =
+                        reader.readPage(SalvageRows.getDefaultInstance()).getSalvage();
                 sources.add(new Source(reader, page.getAppliedIndex()));
                 if (page.getReplayingLog()) {
-                    warnings.add(node.getName() + " has not applied its log since its start, so the last writes may be missing");
+                    warnings.add(node.getName()
+                            + " has not applied its log since its start, so the last writes may be missing");
                 }
             } catch (CompletionException e) {
                 warnings.add("the replica on " + node.getName() + " does not answer, and may have later or more rows");
@@ -90,7 +98,10 @@ public final class SalvageCommand extends ClusterCommand {
         if (sources.isEmpty()) {
             throw new IOException("no replica of shard " + shard + " answers; start its servers");
         }
-        return sources.stream().sorted(Comparator.comparingLong(Source::appliedIndex).reversed()).map(Source::reader).toList();
+        return sources.stream()
+                .sorted(Comparator.comparingLong(Source::appliedIndex).reversed())
+                .map(Source::reader)
+                .toList();
     }
 
     private Salvage writeFile(List<ReplicaReader> replicas) throws IOException {
@@ -112,15 +123,20 @@ public final class SalvageCommand extends ClusterCommand {
 
     private String describeResult(Salvage salvage) {
         StringJoiner text = new StringJoiner("\n")
-                .add("wrote " + Text.escapeUnprintable(output.toString()) + ": shard " + shard + ", " + salvage.getRowCount() + " rows");
-        formatRanges(salvage.getLostRanges()).forEach(range -> text.add("lost: no replica can read the positions " + range));
+                .add("wrote " + Text.escapeUnprintable(output.toString()) + ": shard " + shard + ", "
+                        + salvage.getRowCount() + " rows");
+        formatRanges(salvage.getLostRanges())
+                .forEach(range -> text.add("lost: no replica can read the positions " + range));
         formatRanges(salvage.getOlderRanges())
-                .forEach(range -> text.add("older: the positions " + range + " are from a replica that may lack their last writes"));
+                .forEach(range -> text.add(
+                        "older: the positions " + range + " are from a replica that may lack their last writes"));
         warnings.forEach(warning -> text.add("warning: " + Text.escapeUnprintable(warning)));
         return text.toString();
     }
 
     private static List<String> formatRanges(List<PositionRange> ranges) {
-        return ranges.stream().map(range -> Positions.formatHex(range.getStart()) + ".." + Positions.formatHex(range.getEnd())).toList();
+        return ranges.stream()
+                .map(range -> Positions.formatHex(range.getStart()) + ".." + Positions.formatHex(range.getEnd()))
+                .toList();
     }
 }

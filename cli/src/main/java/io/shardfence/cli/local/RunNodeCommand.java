@@ -1,5 +1,6 @@
 package io.shardfence.cli.local;
 
+import io.shardfence.backup.job.ServerWorkers;
 import io.shardfence.cli.support.CliCommand;
 import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.config.ClusterFile;
@@ -32,7 +33,7 @@ public abstract class RunNodeCommand extends CliCommand {
             throw new IllegalArgumentException(
                     name + " is a " + actualRole + "; run `shardfence " + actualRole + " --node " + name + "`");
         }
-        NodeProcess.run(file, name, bootstrap, onFormed);
+        NodeProcess.run(file, name, bootstrap, onFormed, logicExecutor -> new ServerWorkers(file, logicExecutor));
         throw new IllegalStateException("the node returned instead of ending the process");
     }
 

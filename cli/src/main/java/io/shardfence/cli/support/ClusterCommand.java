@@ -22,7 +22,7 @@ public abstract class ClusterCommand extends CliCommand {
     private @Nullable ClusterFile clusterFile;
 
     @Override
-    public final Integer call() throws Exception {
+    public Integer call() throws Exception {
         try (AdminClient admin = AdminClient.connect(getClusterFile()).withTimeout(getTimeout())) {
             return runCommand(admin);
         }

@@ -140,9 +140,7 @@ class BackupRestoreTest {
         signalServers("STOP");
         try {
             Process backup = startProcess("shardfence backup --timeout 10m --output \"$0\"", output);
-            waitUntil(
-                    "the snapshots begin",
-                    () -> Files.exists(output) && output.toFile().list().length > 0);
+            waitUntil("the cut begins", () -> getHoldNames(SOURCE).contains("backup"));
             backup.destroy();
             assertThat(backup.waitFor()).isEqualTo(143);
             assertThat(getHoldNames(SOURCE)).containsExactly("other");
@@ -165,7 +163,12 @@ class BackupRestoreTest {
         Path backups = directory.resolve("backups");
         String server = getServerNames().get(0);
         SOURCE.getAdmin()
-                .stop("killed-run", StopCommand.newBuilder().setHold("nightly").build());
+                .stop(
+                        "killed-run",
+                        StopCommand.newBuilder()
+                                .setHold("nightly")
+                                .setReleaseAfterMs(1)
+                                .build());
         SOURCE.killNode(server);
         try {
             for (int night = 0; night < 2; night++) {
@@ -179,9 +182,13 @@ class BackupRestoreTest {
             SOURCE.getLocalCluster().startNode(server);
         }
 
-        var kept = backups.toFile().listFiles((parent, name) -> name.startsWith("backup-"));
-        assertThat(kept).hasSize(1);
-        assertThat(BackupSet.verifyDirectory(kept[0].toPath()).getRowCount()).isEqualTo(ROWS.size());
+        assertThat(SOURCE.runJson(0, "backup", "list", "--repository", backups.toString())
+                        .get("backups"))
+                .hasSize(1);
+        assertThat(SOURCE.runJson(0, "verify", "--repository", backups.toString())
+                        .get("row_count")
+                        .asInt())
+                .isEqualTo(ROWS.size());
         assertThat(getHoldNames(SOURCE)).isEmpty();
     }
 

@@ -1,14 +1,12 @@
 package io.shardfence.cli.data;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.shardfence.protocol.Positions;
-import io.shardfence.httpapi.Json;
-import java.util.stream.Collectors;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.httpapi.Json;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ShardSummary;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -17,10 +15,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -71,7 +71,9 @@ class DamagedFileTest {
             damageIngestedFile(servers.get(index), 20 + 10 * index);
         }
         cluster.runCli("scrub", "start").expectExitCode(0);
-        TestCluster.waitUntil("all are damaged", () -> cluster.getAdmin().getStatus().getScrub().getDamagedReplicaCount() == 3);
+        TestCluster.waitUntil(
+                "all are damaged",
+                () -> cluster.getAdmin().getStatus().getScrub().getDamagedReplicaCount() == 3);
         assertThat(cluster.runCli("status").out()).contains("no undamaged replica", "salvage --shard 1");
 
         Path wholeFile = cluster.getDirectory().resolve("whole.jsonl");
@@ -85,20 +87,24 @@ class DamagedFileTest {
             cluster.getLocalCluster().startNode(server);
         }
         Path partialFile = cluster.getDirectory().resolve("partial.jsonl");
-        JsonNode lostRanges = cluster.runJson(3, "salvage", "--shard", "1", "--output", partialFile.toString()).get("lost_ranges");
+        JsonNode lostRanges = cluster.runJson(3, "salvage", "--shard", "1", "--output", partialFile.toString())
+                .get("lost_ranges");
         assertThat(lostRanges).hasSize(1);
         String[] bounds = lostRanges.get(0).asText().split("\\.\\.", -1);
         rows.keySet().removeIf(key -> {
             String position = Positions.formatHex(Positions.hashKey(key.getBytes(ISO_8859_1)));
             return bounds[0].compareTo(position) < 0 && position.compareTo(bounds[1]) <= 0;
         });
-        assertThat(readRowFile(partialFile)).hasSizeBetween(ROW_COUNT - 10, ROW_COUNT - 1).isEqualTo(rows);
+        assertThat(readRowFile(partialFile))
+                .hasSizeBetween(ROW_COUNT - 10, ROW_COUNT - 1)
+                .isEqualTo(rows);
     }
 
     private static Map<String, String> readRowFile(Path path) throws IOException {
         return Files.readAllLines(path).stream()
                 .map(line -> Json.parseObject(line.getBytes(ISO_8859_1)))
-                .collect(Collectors.toMap(row -> String.valueOf(row.get("key")), row -> String.valueOf(row.get("value"))));
+                .collect(Collectors.toMap(
+                        row -> String.valueOf(row.get("key")), row -> String.valueOf(row.get("value"))));
     }
 
     private Map<String, String> writeRowsToTableFiles() {

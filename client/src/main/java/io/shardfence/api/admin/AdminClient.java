@@ -201,6 +201,13 @@ public final class AdminClient implements AutoCloseable {
         return runQuery(createStatusRequest()).getStatus();
     }
 
+    /** As {@link #getStatus}, without the fields whose cost grows with the cluster. */
+    public StatusReply getBriefStatus() {
+        return runQuery(AdminRequest.newBuilder()
+                        .setStatus(StatusQuery.newBuilder().setBrief(true)))
+                .getStatus();
+    }
+
     /** Probes every group. The reply is ok only if every shard serves and has a usable spare replica. */
     public CheckReply checkHealth() {
         return runQuery(AdminRequest.newBuilder().setClusterHealth(ClusterHealthQuery.getDefaultInstance()))

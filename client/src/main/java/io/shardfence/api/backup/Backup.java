@@ -3,15 +3,16 @@ package io.shardfence.api.backup;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.config.DurableFiles;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.routing.SnapshotSink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 
-/** Snapshots every shard into one directory. The caller holds an acknowledged stop throughout. */
+/** Downloads every shard's cut into one directory. */
 public final class Backup {
     /** A small shard's time is round trips and handshakes, which only concurrency hides. */
     private static final int MAX_STREAM_COUNT = 64;
@@ -42,19 +43,37 @@ public final class Backup {
      * so that the backup can be repeated in the same directory.
      *
      * @param clients share the shards, because one client's thread receives at most about 1 GB/s
+     * @param status was read under the stop {@code stopId}, which lasted throughout the cut
      * @throws AdminException if a snapshot or the verification fails
      */
-    public BackupSet writeSnapshots(List<ShardfenceClient> clients, int shardCount)
+    public BackupSet writeSnapshots(List<ShardfenceClient> clients, BackupCut cut, StatusReply status, String stopId)
             throws IOException, InterruptedException {
         int streamCount = (int)
                 Math.max(1, Math.min(MAX_STREAM_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STREAM));
         Queue<Path> writtenFiles = new ConcurrentLinkedQueue<>();
         try {
-            ParallelTasks.runTasks(IntStream.range(0, shardCount).boxed().toList(), streamCount, shard -> {
-                ShardfenceClient client = clients.get(shard % clients.size());
-                Path path = directory.resolve("shard-" + shard + SnapshotFormat.FILE_SUFFIX);
-                return writtenFiles.add(SnapshotDownload.downloadIntoExistingDirectory(client, shard, path)
-                        .path());
+            ParallelTasks.runTasks(cut.getShards(), streamCount, shard -> {
+                ShardfenceClient client = clients.get(shard.getShard() % clients.size());
+                Path path = directory.resolve("shard-" + shard.getShard() + SnapshotFormat.FILE_SUFFIX);
+                SnapshotSink.Header header = new SnapshotSink.Header(
+                        status.getClusterId(),
+                        shard.getShard(),
+                        status.getShardCount(),
+                        status.getChunkCount(),
+                        List.of(stopId),
+                        status.getMapVersion(),
+                        status.getTimeUs(),
+                        shard.getChunksList());
+                SnapshotDownload.downloadIntoExistingDirectory(
+                        (sink, attempt) -> client.streamCut(
+                                shard.getNodes((attempt - 1) % shard.getNodesCount()),
+                                cut.createQuery(shard).build(),
+                                header,
+                                sink),
+                        shard.getNodesCount(),
+                        path);
+                cut.releaseShard(shard.getShard());
+                return writtenFiles.add(path);
             });
             return BackupSet.verifyDirectory(directory);
         } catch (IOException | InterruptedException | RuntimeException e) {

@@ -2,6 +2,7 @@ package io.shardfence.api.backup;
 
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +32,16 @@ final class BackupChecks {
         List<String> problems = new ArrayList<>(findForeignSnapshots(snapshots));
         problems.addAll(findMissingOrRepeatedShards(snapshots));
         // Any problem above would show again as one gap or overlap for each range of the shard.
-        return problems.isEmpty() ? findGapsAndOverlaps(snapshots) : problems;
+        return problems.isEmpty()
+                ? findGapsAndOverlaps(
+                        new ChunkSpace(snapshots.get(0).header().chunkCount()),
+                        snapshots.stream()
+                                .map(snapshot -> ShardCut.newBuilder()
+                                        .setShard(snapshot.header().shard())
+                                        .addAllChunks(snapshot.header().chunks())
+                                        .build())
+                                .toList())
+                : problems;
     }
 
     /** Compares with the most common origin, so that the report names the odd shards rather than all the others. */
@@ -78,12 +88,10 @@ final class BackupChecks {
         return problems;
     }
 
-    private static List<String> findGapsAndOverlaps(List<SnapshotInfo> snapshots) {
-        ChunkSpace space = new ChunkSpace(snapshots.get(0).header().chunkCount());
-        List<Claim> claims = snapshots.stream()
-                .map(SnapshotInfo::header)
-                .flatMap(header -> header.chunks().stream()
-                        .map(range -> new Claim(range.getStart(), range.getEnd(), header.shard())))
+    static List<String> findGapsAndOverlaps(ChunkSpace space, List<ShardCut> cuts) {
+        List<Claim> claims = cuts.stream()
+                .flatMap(cut -> cut.getChunksList().stream()
+                        .map(range -> new Claim(range.getStart(), range.getEnd(), cut.getShard())))
                 .sorted(Comparator.comparingInt(Claim::start))
                 .toList();
         List<String> problems = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.shardfence.api.backup;
 
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The verified snapshots of every shard from one stop, in order of shard. */
-public final class BackupSet {
+public final class BackupSet implements RestoreSource {
     private static final int MAX_REPORTED_PROBLEMS = 20;
 
     private final List<SnapshotInfo> snapshots;
@@ -63,6 +64,7 @@ public final class BackupSet {
         return snapshots.get(0).header();
     }
 
+    @Override
     public long getRowCount() {
         return snapshots.stream().mapToLong(SnapshotInfo::rowCount).sum();
     }
@@ -71,8 +73,43 @@ public final class BackupSet {
         return snapshots.stream().mapToLong(SnapshotInfo::byteCount).sum();
     }
 
-    /** Returns a name for the contents, which a copy of the directory shares. */
-    String getDigest() {
+    @Override
+    public String getLocation() {
+        return String.valueOf(snapshots.get(0).path().toAbsolutePath().getParent());
+    }
+
+    @Override
+    public void loadRows(ShardfenceClient loader, long restoreToken, boolean resuming)
+            throws IOException, InterruptedException {
+        RowLoader.writeMissingRows(loader, listRowSources());
+        // Release 0.2.0 had no fence, so users may have written during a restore that it began.
+        if (resuming) {
+            KeyCounter.requireNoOtherRows(loader, getRowCount());
+        }
+    }
+
+    @Override
+    public void compareRows(ShardfenceClient client) throws IOException, InterruptedException {
+        RowLoader.compareRows(
+                client,
+                comparer -> ParallelTasks.runTasks(listRowSources(), source -> {
+                    source.readRows(comparer);
+                    return source;
+                }));
+    }
+
+    private List<RowSource> listRowSources() {
+        return snapshots.stream()
+                .<RowSource>map(expected -> consumer -> {
+                    if (!SnapshotReader.readSnapshot(expected.path(), consumer).equals(expected)) {
+                        throw Failures.createRejected(expected.path() + " changed after it was verified");
+                    }
+                })
+                .toList();
+    }
+
+    @Override
+    public String getDigest() {
         byte[] clusterId = getFirstHeader().clusterId().getBytes(StandardCharsets.UTF_8);
         ByteBuffer bytes = ByteBuffer.allocate(clusterId.length + snapshots.size() * (Long.BYTES + Integer.BYTES));
         bytes.put(clusterId);

@@ -79,10 +79,7 @@ final class BatchLoader implements RowConsumer {
     private void awaitBatches(int remainingCount) throws InterruptedException {
         while (pendingBatches.size() > remainingCount) {
             PendingBatch batch = pendingBatches.remove();
-            DataResult result = Failures.awaitResult(batch.result(), "load rows");
-            if (result.isFailure()) {
-                throw Failures.createRetryable(result.reason());
-            } else if (result.status() != DataResult.Status.OK) {
+            if (Failures.awaitDefiniteResult(batch.result()).status() != DataResult.Status.OK) {
                 for (Row row :
                         Protos.parse(RowList.parser(), batch.encodedRows()).getRowsList()) {
                     fallback.acceptRow(row.getKey(), row.getValue());

@@ -1,6 +1,7 @@
 package io.shardfence.api.backup;
 
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -8,30 +9,39 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /** Backups fail with the same outcomes as the operator's other commands. */
-final class Failures {
+public final class Failures {
     private Failures() {}
 
-    static AdminException createRejected(String reason) {
+    public static AdminException createRejected(String reason) {
         return createFailure(OutcomeStatus.OUTCOME_STATUS_REJECTED, reason);
     }
 
-    static AdminException createRetryable(String reason) {
+    public static AdminException createRetryable(String reason) {
         return createFailure(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, reason);
     }
 
-    static void requireOk(Outcome outcome) {
+    public static void requireOk(Outcome outcome) {
         if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             throw new AdminException(outcome);
         }
     }
 
     /** Reports a failed request as {@code retryable}. */
-    static <T> T awaitResult(Future<T> request, String action) throws InterruptedException {
+    public static <T> T awaitResult(Future<T> request, String action) throws InterruptedException {
         try {
             return request.get();
         } catch (ExecutionException e) {
             throw createRetryable("cannot " + action + ": " + e.getCause());
         }
+    }
+
+    /** Returns OK or NO_MATCH, and reports any failure as {@code retryable}. */
+    static DataResult awaitDefiniteResult(Future<DataResult> operation) throws InterruptedException {
+        DataResult result = awaitResult(operation, "read or write rows");
+        if (result.isFailure()) {
+            throw createRetryable(result.reason());
+        }
+        return result;
     }
 
     private static AdminException createFailure(OutcomeStatus status, String reason) {

@@ -17,6 +17,13 @@ final class KeyCounter {
 
     private KeyCounter() {}
 
+    static void requireNoOtherRows(ShardfenceClient client, long backupRowCount)
+            throws IOException, InterruptedException {
+        if (hasMoreKeysThan(client, backupRowCount)) {
+            throw Failures.createRejected("the cluster is not empty: it holds rows besides those of the backup");
+        }
+    }
+
     /** Stops as soon as the answer is known. */
     static boolean hasMoreKeysThan(ShardfenceClient client, long limit) throws IOException, InterruptedException {
         AtomicLong keyCount = new AtomicLong();

@@ -11,20 +11,20 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a blocking task for each input on a few threads. */
-final class ParallelTasks {
+public final class ParallelTasks {
     /** Each holds a few megabytes of buffers. More than the cores, because the tasks wait for replies and fsyncs. */
-    static final int THREAD_COUNT = 16;
+    public static final int THREAD_COUNT = 16;
 
     private static final long CANCEL_TIMEOUT_SECONDS = 30;
 
     private ParallelTasks() {}
 
-    interface Task<I, R> {
+    public interface Task<I, R> {
         R runTask(I input) throws IOException, InterruptedException;
     }
 
     /** Returns the results in order of completion. The first failure interrupts the other tasks and is rethrown. */
-    static <I, R> List<R> runTasks(List<I> inputs, Task<I, R> task) throws IOException, InterruptedException {
+    public static <I, R> List<R> runTasks(List<I> inputs, Task<I, R> task) throws IOException, InterruptedException {
         return runTasks(inputs, THREAD_COUNT, task);
     }
 

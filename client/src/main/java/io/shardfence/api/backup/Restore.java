@@ -3,7 +3,6 @@ package io.shardfence.api.backup;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
-import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
@@ -23,7 +22,7 @@ public final class Restore {
     private static final int MAX_SOURCE_LENGTH = 1_024;
 
     private final AdminClient admin;
-    private final BackupSet backup;
+    private final RestoreSource backup;
     private final String id = "restore-" + UUID.randomUUID();
 
     /** What a successful restore had to do. */
@@ -34,18 +33,18 @@ public final class Restore {
         ALREADY_RESTORED
     }
 
-    private Restore(AdminClient admin, BackupSet backup) {
+    private Restore(AdminClient admin, RestoreSource backup) {
         this.admin = admin;
         this.backup = backup;
     }
 
     /**
-     * Blocks until the cluster holds exactly the rows of {@code backup}. It never overwrites or deletes a row.
+     * Blocks until the cluster holds exactly the rows of {@code backup}. It changes no row that users wrote.
      *
      * @throws AdminException {@code rejected} if the cluster holds other rows or the unfinished restore of another
      *     backup; after {@code retryable}, call it again
      */
-    public static Result restoreBackup(AdminClient admin, ShardfenceClient client, BackupSet backup)
+    public static Result restoreBackup(AdminClient admin, ShardfenceClient client, RestoreSource backup)
             throws IOException, InterruptedException {
         return new Restore(admin, backup).runRestore(client);
     }
@@ -72,14 +71,14 @@ public final class Restore {
                     || !latest.getBackup().equals(backup.getDigest())) {
                 throw createNotEmptyFailure();
             }
-            RowLoader.compareRows(client, backup);
-            requireNoOtherRows(client);
+            backup.compareRows(client);
+            KeyCounter.requireNoOtherRows(client, backup.getRowCount());
             return Result.ALREADY_RESTORED;
         }
         long token = beginRestore(latest.getVersion());
         markerStopIds.forEach(stopId -> admin.releaseStop(stopId + "-end", stopId));
         try (ShardfenceClient loader = client.connectForRestore(token)) {
-            loadRows(loader, token, resuming, status);
+            loadRows(loader, token, resuming);
         }
         Command.Builder finish = Command.newBuilder().setId(id + "-finish");
         finish.getFinishRestoreBuilder().setVersion(token);
@@ -89,8 +88,7 @@ public final class Restore {
 
     /** Returns the restore token, once every shard requires it. */
     private long beginRestore(long expectedVersion) {
-        String source = String.valueOf(
-                backup.getSnapshots().get(0).path().toAbsolutePath().getParent());
+        String source = backup.getLocation();
         Command.Builder begin = Command.newBuilder().setId(id);
         begin.getBeginRestoreBuilder()
                 .setBackup(backup.getDigest())
@@ -100,7 +98,7 @@ public final class Restore {
         return expectedVersion + 1;
     }
 
-    private void loadRows(ShardfenceClient loader, long token, boolean resuming, StatusReply status)
+    private void loadRows(ShardfenceClient loader, long token, boolean resuming)
             throws IOException, InterruptedException {
         if (!resuming && KeyCounter.hasMoreKeysThan(loader, 0)) {
             // A client wrote between the first check and the fence. Nothing was loaded, so the cluster is whole.
@@ -109,19 +107,7 @@ public final class Restore {
             requireSuccess(abandon);
             throw createNotEmptyFailure();
         }
-        RowLoader.writeMissingRows(
-                loader,
-                backup,
-                ShardBoundaries.readBoundaries(loader, status.getShardCount(), new ChunkSpace(status.getChunkCount())));
-        if (resuming) {
-            requireNoOtherRows(loader);
-        }
-    }
-
-    private void requireNoOtherRows(ShardfenceClient client) throws IOException, InterruptedException {
-        if (KeyCounter.hasMoreKeysThan(client, backup.getRowCount())) {
-            throw Failures.createRejected("the cluster is not empty: it holds rows besides those of the backup");
-        }
+        backup.loadRows(loader, token, resuming);
     }
 
     private void requireSuccess(Command.Builder command) {

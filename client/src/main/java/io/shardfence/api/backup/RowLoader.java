@@ -6,13 +6,14 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a backup's rows to a cluster. It never overwrites a row: one that exists must equal the backup's. */
-final class RowLoader {
+/** Streams a backup's rows to a cluster, or compares them with its rows. */
+public final class RowLoader {
     private static final int MAX_PENDING_BYTES = 16 << 20;
+    private static final int MAX_BATCHES_PER_SOURCE = 16;
     /** Charged for each row, which bounds the pending rows at 16,384 however small they are. */
     private static final int ROW_OVERHEAD_BYTES = 1 << 10;
 
@@ -26,39 +27,46 @@ final class RowLoader {
         this.firstOperation = firstOperation;
     }
 
-    static void writeMissingRows(ShardfenceClient client, BackupSet backup, ShardBoundaries boundaries)
+    /** Overwrites no row: one that exists must equal the backup's. Each source is in row order. */
+    static void writeMissingRows(ShardfenceClient client, List<RowSource> sources)
             throws IOException, InterruptedException {
-        RowLoader loader = new RowLoader(client, OperationKind.OPERATION_KIND_SET_IF_ABSENT);
-        int readerCount =
-                Math.min(ParallelTasks.THREAD_COUNT, backup.getSnapshots().size());
-        int maxBatchCount = MAX_PENDING_BYTES / BatchLoader.MAX_BATCH_BYTES / readerCount;
-        loader.sendSnapshots(backup, path -> {
-            BatchLoader batches = new BatchLoader(
-                    (key, rows) -> loader.operations.sendOperation(OperationKind.OPERATION_KIND_LOAD, key, rows),
-                    boundaries::getLastPositionOfRange,
-                    maxBatchCount,
-                    loader::sendRow);
-            SnapshotInfo snapshot = SnapshotReader.readSnapshot(path, batches);
-            batches.flushRows();
-            return snapshot;
-        });
+        new RowLoader(client, OperationKind.OPERATION_KIND_SET_IF_ABSENT)
+                .sendBatches(OperationKind.OPERATION_KIND_LOAD, sources, ShardBoundaries.readBoundaries(client));
+    }
+
+    /** Writes the rows of {@code source}, which are in row order, whether or not they exist. */
+    public static void replaceRows(ShardfenceClient client, RowSource source) throws IOException, InterruptedException {
+        new RowLoader(client, OperationKind.OPERATION_KIND_SET)
+                .sendBatches(
+                        OperationKind.OPERATION_KIND_REPLACE, List.of(source), ShardBoundaries.readBoundaries(client));
     }
 
     /** Writes nothing, and fails as {@code rejected} unless every row exists. */
-    static void compareRows(ShardfenceClient client, BackupSet backup) throws IOException, InterruptedException {
+    public static void compareRows(ShardfenceClient client, RowSource source) throws IOException, InterruptedException {
         RowLoader loader = new RowLoader(client, OperationKind.OPERATION_KIND_GET);
-        loader.sendSnapshots(backup, path -> SnapshotReader.readSnapshot(path, loader::sendRow));
+        source.readRows(loader::sendRow);
+        loader.awaitRows();
     }
 
-    private void sendSnapshots(BackupSet backup, ParallelTasks.Task<Path, SnapshotInfo> sender)
+    private void sendBatches(OperationKind kind, List<RowSource> sources, ShardBoundaries boundaries)
             throws IOException, InterruptedException {
-        ParallelTasks.runTasks(backup.getSnapshots(), expected -> {
-            SnapshotInfo actual = sender.runTask(expected.path());
-            if (!actual.equals(expected)) {
-                throw Failures.createRejected(expected.path() + " changed after it was verified");
-            }
-            return actual;
+        int readerCount = Math.min(ParallelTasks.THREAD_COUNT, sources.size());
+        int maxBatchCount =
+                Math.min(MAX_BATCHES_PER_SOURCE, MAX_PENDING_BYTES / BatchLoader.MAX_BATCH_BYTES / readerCount);
+        ParallelTasks.runTasks(sources, source -> {
+            BatchLoader batches = new BatchLoader(
+                    (key, rows) -> operations.sendOperation(kind, key, rows),
+                    boundaries::getLastPositionOfRange,
+                    maxBatchCount,
+                    this::sendRow);
+            source.readRows(batches);
+            batches.flushRows();
+            return source;
         });
+        awaitRows();
+    }
+
+    private void awaitRows() throws InterruptedException {
         pendingBytes.acquire(MAX_PENDING_BYTES);
         throwIfFailed();
     }

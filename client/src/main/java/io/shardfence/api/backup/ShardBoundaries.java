@@ -1,8 +1,13 @@
 package io.shardfence.api.backup;
 
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.StatusQuery;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +23,18 @@ final class ShardBoundaries {
         lastChunks.set(space.chunkCount() - 1);
     }
 
-    static ShardBoundaries readBoundaries(ShardfenceClient client, int shardCount, ChunkSpace space)
-            throws InterruptedException {
-        ShardBoundaries boundaries = new ShardBoundaries(space);
+    static ShardBoundaries readBoundaries(ShardfenceClient client) throws InterruptedException {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setStatus(StatusQuery.newBuilder().setBrief(true))
+                .build();
+        AdminReply status =
+                Failures.awaitResult(client.sendAdminRequest(request, AdminClient.DEFAULT_TIMEOUT), "read the status");
+        if (status.hasError()) {
+            throw new AdminException(status.getError());
+        }
+        int shardCount = status.getStatus().getShardCount();
+        ShardBoundaries boundaries =
+                new ShardBoundaries(new ChunkSpace(status.getStatus().getChunkCount()));
         for (CompletableFuture<List<ChunkRange>> reply :
                 IntStream.range(0, shardCount).mapToObj(client::listChunks).toList()) {
             Failures.awaitResult(reply, "list a shard's chunks")

@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.routing.SnapshotSink;
+import io.shardfence.routing.SnapshotSink.Header;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one shard's snapshot into a file. The client requests a bounded number of pages ahead of the writer. */
@@ -47,19 +49,22 @@ public final class SnapshotDownload {
         }
         DurableFiles.createDirectories(
                 Objects.requireNonNull(output.toAbsolutePath().getParent()));
-        return downloadIntoExistingDirectory(client, shard, output);
+        return downloadIntoExistingDirectory((sink, attempt) -> client.streamSnapshot(shard, sink), 1, output);
     }
 
-    static SnapshotInfo downloadIntoExistingDirectory(ShardfenceClient client, int shard, Path output)
+    /** {@code starter} gets the number of the attempt, from 1, and can choose among {@code sourceCount} sources by it. */
+    static SnapshotInfo downloadIntoExistingDirectory(
+            ObjIntConsumer<SnapshotSink> starter, int sourceCount, Path output)
             throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try (SnapshotWriter writer = new SnapshotWriter(output)) {
                 SnapshotDownload download = new SnapshotDownload(writer);
                 try {
-                    return download.runSteps(client, shard);
+                    starter.accept(download.new QueueingSink(), attempt);
+                    return download.runSteps();
                 } catch (AdminException e) {
                     // Before the cut, the client has already retried for its whole timeout.
-                    boolean wasInterrupted = download.header != null
+                    boolean wasInterrupted = (download.header != null || attempt < sourceCount)
                             && e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
                     if (!wasInterrupted || attempt == MAX_ATTEMPT_COUNT) {
                         throw e;
@@ -69,8 +74,8 @@ public final class SnapshotDownload {
         }
     }
 
-    private SnapshotInfo runSteps(ShardfenceClient client, int shard) throws IOException, InterruptedException {
-        client.streamSnapshot(shard, new QueueingSink());
+    private SnapshotInfo runSteps() throws IOException, InterruptedException {
+
         while (result == null) {
             steps.take().run();
         }

@@ -1,7 +1,5 @@
 package io.shardfence.api.data;
 
-import io.shardfence.protocol.wire.SalvageRows;
-import io.shardfence.protocol.wire.Topology;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.data.RequestTracker.Failure;
 import io.shardfence.client.DataResult;
@@ -10,14 +8,19 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.protocol.wire.TakeCut;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.routing.ClusterClient;
+import io.shardfence.routing.ClusterCut;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
 import io.shardfence.transport.EventLoopRuntime;
@@ -75,6 +78,10 @@ public final class ShardfenceClient implements AutoCloseable {
     /** Opens another client, which the shards serve only during the restore whose token is {@code restoreToken}. */
     public ShardfenceClient connectForRestore(long restoreToken) {
         return new ShardfenceClient(file, timeoutMs, restoreToken);
+    }
+
+    public static ShardfenceClient connectForRestore(ClusterFile file, Duration timeout, long restoreToken) {
+        return new ShardfenceClient(file, timeout.toMillis(), restoreToken);
     }
 
     public CompletableFuture<Optional<byte[]>> get(byte[] key) {
@@ -154,11 +161,38 @@ public final class ShardfenceClient implements AutoCloseable {
      * throw, and may resume the stream from any thread.
      */
     public void streamSnapshot(int shard, SnapshotSink sink) {
+        streamRows(sink, forwarding -> client.streamSnapshot(shard, timeoutMs, forwarding));
+    }
+
+    /** For backups. See {@link ClusterClient#streamCut}. */
+    public void streamCut(int node, BackupQuery cutQuery, SnapshotSink.Header header, SnapshotSink sink) {
+        streamRows(sink, forwarding -> client.streamCut(node, cutQuery, header, timeoutMs, forwarding));
+    }
+
+    /** For backups. See {@link ClusterClient#takeCut}. The future never fails. */
+    public CompletableFuture<ClusterCut> takeCut(TakeCut request, int shardCount) {
+        return tracker.submitRequest(
+                runtime,
+                0,
+                failure -> new ClusterCut(Outcomes.createRetryable(failure.reason()), List.of(), false),
+                callback -> client.takeCut(request, shardCount, timeoutMs, callback));
+    }
+
+    /** For backups. See {@link ClusterClient#sendBackupQuery}. The future never fails. */
+    public CompletableFuture<QueryResult> sendBackupQuery(int node, int shard, BackupQuery query, Duration timeout) {
+        return tracker.submitRequest(
+                runtime,
+                0,
+                ShardfenceClient::createFailedQuery,
+                callback -> client.sendBackupQuery(node, shard, query, timeout.toMillis(), callback));
+    }
+
+    private void streamRows(SnapshotSink sink, Consumer<SnapshotSink> starter) {
         CompletableFuture<Outcome> end = tracker.submitRequest(
                 runtime,
                 0,
                 failure -> Outcomes.createOutcome(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, failure.reason()),
-                callback -> client.streamSnapshot(shard, timeoutMs, new ForwardingSink(runtime, sink, callback)));
+                callback -> starter.accept(new ForwardingSink(runtime, sink, callback)));
         var unused = end.thenAccept(outcome -> {
             if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
                 sink.onComplete();

@@ -71,7 +71,8 @@ public final class Salvage {
             addRange(lostRanges, cursor.getPosition(), lastLostPosition);
             return findCursorAfter(lastLostPosition);
         }
-        long lastPosition = getMinimum(extent.getLastPosition(), page.getSalvage().getLastPosition());
+        long lastPosition =
+                getMinimum(extent.getLastPosition(), page.getSalvage().getLastPosition());
         if (page.getSalvage().getAppliedIndex() < extent.getAppliedIndex()) {
             long end = page.hasNext() ? getMinimum(page.getNext().getPosition(), lastPosition) : lastPosition;
             addRange(olderRanges, cursor.getPosition(), end);
@@ -119,11 +120,13 @@ public final class Salvage {
     }
 
     private static ShardQueryReply readPage(ReplicaReader replica, RowCursor from, int maxBytes) {
-        return replica.readPage(SalvageRows.newBuilder().setFrom(from).setMaxBytes(maxBytes).build());
+        return replica.readPage(
+                SalvageRows.newBuilder().setFrom(from).setMaxBytes(maxBytes).build());
     }
 
     private static void addRange(List<PositionRange> ranges, long start, long end) {
-        boolean extendsLast = !ranges.isEmpty() && isBelow(start - ranges.get(ranges.size() - 1).getEnd(), 2);
+        boolean extendsLast = !ranges.isEmpty()
+                && isBelow(start - ranges.get(ranges.size() - 1).getEnd(), 2);
         long mergedStart = extendsLast ? ranges.remove(ranges.size() - 1).getStart() : start;
         ranges.add(PositionRange.newBuilder().setStart(mergedStart).setEnd(end).build());
     }

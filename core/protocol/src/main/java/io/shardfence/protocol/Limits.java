@@ -18,5 +18,8 @@ public final class Limits {
     public static final long MIN_LATENCY_BUDGET_US = 100;
     public static final long MAX_LATENCY_BUDGET_US = 60_000_000;
 
+    /** How long a backup's cut may ask a shard to pause its writes. */
+    public static final int MAX_CUT_PAUSE_MS = 1_000;
+
     private Limits() {}
 }

@@ -1,7 +1,7 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.env.DamagedKeysException;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftRebuild;

@@ -80,7 +80,8 @@ final class LeaderTransfer {
         }
         int preferred = group.getTarget().preferredLeader();
         boolean misplaced = preferred != 0 && preferred != host.nodeId && host.peers.isAlive(preferred);
-        boolean mustHandOver = host.shuttingDown || host.reads.isHung() || !group.getVoters().contains(host.nodeId);
+        boolean mustHandOver =
+                host.shuttingDown || host.reads.isHung() || !group.getVoters().contains(host.nodeId);
         long durableIndex = group.log.getDurableIndex();
         if (mayStartAutomatically()) {
             if (mustHandOver) {

@@ -61,7 +61,10 @@ final class MemberProbes {
                     .setState(getState(node, requiredIndex));
             Replicator replicator = leader.getReplicator(node);
             if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
-                member.setRebuild(replicator == null ? group.snapshotReceiver.describeRebuild() : replicator.getProgress().getRebuild());
+                member.setRebuild(
+                        replicator == null
+                                ? group.snapshotReceiver.describeRebuild()
+                                : replicator.getProgress().getRebuild());
             }
             health.addMembers(member);
         }
@@ -78,7 +81,9 @@ final class MemberProbes {
             return ReplicaState.REPLICA_STATE_SHUTTING_DOWN;
         } else if (host.peers.isDiskNearlyFull(node)) {
             return ReplicaState.REPLICA_STATE_DISK_FULL;
-        } else if (replicator == null ? !group.applier.hasUsableState() : replicator.getProgress().hasRebuild()) {
+        } else if (replicator == null
+                ? !group.applier.hasUsableState()
+                : replicator.getProgress().hasRebuild()) {
             return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
         } else if (replicator != null && !replicator.isRecoveryComplete()) {
             return ReplicaState.REPLICA_STATE_RECOVERING;

@@ -102,13 +102,18 @@ public final class PrefixedStore implements KeyValueStore {
         }
 
         @Override
-        public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage) {
+        public void readPage(
+                List<KeyRange> ranges,
+                int maxRowCount,
+                int maxBytes,
+                Consumer<StorePage> onPage,
+                Consumer<StorePage> onDamage) {
             snapshot.readPage(
                     addPrefixes(ranges),
                     maxRowCount,
                     maxBytes,
                     page -> onPage.accept(convertPage(page)),
- page -> onDamage.accept(convertPage(page)));
+                    page -> onDamage.accept(convertPage(page)));
         }
 
         /** {@code newPrefix} is absolute, so that the file can be ingested into any namespace. */
@@ -139,7 +144,9 @@ public final class PrefixedStore implements KeyValueStore {
 
         private StorePage convertPage(StorePage page) {
             return new StorePage(
-                    page.keys().stream().map(PrefixedStore.this::removePrefix).toList(), page.values(), convertNextKey(page.nextKey()));
+                    page.keys().stream().map(PrefixedStore.this::removePrefix).toList(),
+                    page.values(),
+                    convertNextKey(page.nextKey()));
         }
 
         private byte @Nullable [] convertNextKey(byte @Nullable [] nextKey) {

@@ -164,7 +164,10 @@ public final class RaftHost {
 
     /** Returns the groups whose replica keeps a damaged state until a snapshot is offered. */
     public List<Integer> listDamagedGroups() {
-        return host.groups.values().stream().filter(group -> group.applier.isDamaged()).map(group -> group.id).toList();
+        return host.groups.values().stream()
+                .filter(group -> group.applier.isDamaged())
+                .map(group -> group.id)
+                .toList();
     }
 
     /** Notes damage that no rebuild removes, so that no replica discards its state for one. */

@@ -255,7 +255,7 @@ final class SnapshotReceiver {
                             .setTransferId(record.getTransferId())
                             .setOpen(RaftSnapshotOpen.newBuilder()
                                     .setRequiredIndex(getRequiredIndex())
-.setRequiresVerifiedSource(group.applier.isDamaged())
+                                    .setRequiresVerifiedSource(group.applier.isDamaged())
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
     }

@@ -72,7 +72,9 @@ final class SourceVerifier {
         pendingStep.cancel();
         host.pacer.charge(
                 Direction.LOCAL,
-                Stream.concat(page.keys().stream(), page.values().stream()).mapToLong(bytes -> bytes.length).sum());
+                Stream.concat(page.keys().stream(), page.values().stream())
+                        .mapToLong(bytes -> bytes.length)
+                        .sum());
         byte[] nextKey = page.nextKey();
         if (nextKey == null) {
             phase = Phase.VERIFIED;

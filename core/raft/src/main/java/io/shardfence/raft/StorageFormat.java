@@ -1,7 +1,7 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import java.nio.ByteBuffer;
@@ -81,7 +81,8 @@ final class StorageFormat {
             try {
                 store.scan(start, getGroupEnd(MAX_GROUP), (key, value) -> !groups.add(decodeGroup(key)));
             } catch (DamagedKeysException e) {
-                // The keys of an unknown group only take space, until a later start or the group's creation deletes them.
+                // The keys of an unknown group only take space, until a later start or the group's creation deletes
+                // them.
                 break;
             }
         } while (groups.size() > previousCount);

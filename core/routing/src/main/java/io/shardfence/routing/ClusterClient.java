@@ -1,6 +1,5 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.wire.SalvageRows;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
@@ -9,12 +8,15 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ListChunks;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -123,6 +125,27 @@ public final class ClusterClient implements Endpoint {
     /** Streams a snapshot of {@code shard}, if an acknowledged stop is in effect. {@code timeoutMs} is per request. */
     public void streamSnapshot(int shard, long timeoutMs, SnapshotSink sink) {
         new SnapshotStream(env, statusReads, queries, shard, timeoutMs, sink).start();
+    }
+
+    /** As {@link #streamSnapshot}, of the cut that {@code cutQuery} names and {@code node} has pinned. */
+    public void streamCut(
+            int node, BackupQuery cutQuery, SnapshotSink.Header header, long timeoutMs, SnapshotSink sink) {
+        new SnapshotStream(env, statusReads, queries, header.shard(), timeoutMs, sink)
+                .startAtCut(node, cutQuery, header);
+    }
+
+    /** Makes one attempt to pin every shard at one instant. {@code timeoutMs} is per request. */
+    public void takeCut(TakeCut request, int shardCount, long timeoutMs, Consumer<ClusterCut> callback) {
+        new CutAttempt(queries, request, shardCount, timeoutMs, callback).start();
+    }
+
+    /** Sends {@code query} to {@code node}, whether or not that leads the shard. */
+    public void sendBackupQuery(
+            int node, int shard, BackupQuery query, long timeoutMs, Consumer<QueryResult> callback) {
+        if (!topology.hasNode(node)) {
+            topology.requestRefresh();
+        }
+        queries.sendToNode(node, ShardQuery.newBuilder().setShard(shard).setBackup(query), timeoutMs, callback);
     }
 
     @Override

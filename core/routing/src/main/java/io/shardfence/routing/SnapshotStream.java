@@ -3,7 +3,9 @@ package io.shardfence.routing;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CloseSnapshot;
+import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.OpenSnapshot;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -64,6 +66,18 @@ final class SnapshotStream {
         });
     }
 
+    /** Streams a backup's cut from {@code node}. Its taker has checked the stop that {@code header} names. */
+    void startAtCut(int node, BackupQuery cutQuery, SnapshotSink.Header header) {
+        queries.sendToNode(
+                node,
+                createQuery().setBackup(cutQuery.toBuilder().setAction(CutAction.CUT_ACTION_OPEN_SNAPSHOT)),
+                timeoutMs,
+                requireOk(opened -> {
+                    cut = opened;
+                    streamPages(opened, header);
+                }));
+    }
+
     private void openSnapshot(List<String> stopIdsBefore) {
         ShardQuery.Builder query = createQuery().setOpenSnapshot(OpenSnapshot.getDefaultInstance());
         queries.sendToLeader(query, timeoutMs, requireOk(opened -> {
@@ -83,15 +97,21 @@ final class SnapshotStream {
                     "stop " + stopIdsBefore.get(0) + " was released while shard " + shard + " opened its snapshot");
             return;
         }
-        sink.onOpen(new SnapshotSink.Header(
-                status.getClusterId(),
-                shard,
-                status.getShardCount(),
-                status.getChunkCount(),
-                stopIds,
-                status.getMapVersion(),
-                status.getTimeUs(),
-                opened.reply().getChunksList()));
+        streamPages(
+                opened,
+                new SnapshotSink.Header(
+                        status.getClusterId(),
+                        shard,
+                        status.getShardCount(),
+                        status.getChunkCount(),
+                        stopIds,
+                        status.getMapVersion(),
+                        status.getTimeUs(),
+                        opened.reply().getChunksList()));
+    }
+
+    private void streamPages(QueryResult opened, SnapshotSink.Header header) {
+        sink.onOpen(header);
         pages = new PagePipeline(
                 env.scheduler(), (pageIndex, onPage) -> readPage(opened, pageIndex, onPage), sink, this::closeSnapshot);
         pages.requestPages();

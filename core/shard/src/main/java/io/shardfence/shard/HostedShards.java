@@ -1,8 +1,6 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.env.InheritedTable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -14,8 +12,9 @@ import io.shardfence.raft.StateMachine;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the set of shard replicas on this server equal to what the topology assigns to it. */
 final class HostedShards implements StateMachine.Factory {
@@ -73,7 +72,8 @@ final class HostedShards implements StateMachine.Factory {
     }
 
     long getDamageCount() {
-        return closedDamagedCount + replicas.values().stream().filter(ShardReplica::isDamaged).count();
+        return closedDamagedCount
+                + replicas.values().stream().filter(ShardReplica::isDamaged).count();
     }
 
     /** Returns whether {@code topology} assigns this server other shards than it has. */

@@ -22,6 +22,10 @@ final class OpenSnapshots {
 
     /** Returns the id of a snapshot of the owned rows. At the limit it replaces the least recently read one. */
     long openSnapshot() {
+        return addSnapshot(new PagedSnapshot(state, server.rules().getMaxPageBytes()));
+    }
+
+    long addSnapshot(PagedSnapshot snapshot) {
         if (cuts.size() == MAX_SNAPSHOT_COUNT) {
             cuts.removeFirst().snapshot().close();
         }
@@ -29,8 +33,7 @@ final class OpenSnapshots {
             server.env().tracer().hitProbe(ShardProbe.SNAPSHOT_INCLUDES_FROZEN_CHUNK);
         }
         long snapshotId = server.env().random().nextLong();
-        cuts.put(
-                snapshotId, new OpenCut(new PagedSnapshot(state, server.rules().getMaxPageBytes()), server.getNowMs()));
+        cuts.put(snapshotId, new OpenCut(snapshot, server.getNowMs()));
         return snapshotId;
     }
 

@@ -42,6 +42,7 @@ final class OperationHandler {
     private List<PendingOperation> scheduledReads = new ArrayList<>();
     private List<PendingOperation> writes = new ArrayList<>();
     private int writeBytes;
+    private int pauseCount;
     private boolean closed;
     private long guardedTerm;
     private long termStartTime;
@@ -89,6 +90,22 @@ final class OperationHandler {
         }
     }
 
+    /** Makes later writes wait until the result is run, or for {@code timeoutMs}. */
+    Runnable pauseWrites(long timeoutMs) {
+        proposeWrites();
+        pauseCount++;
+        boolean[] released = {false};
+        Runnable release = () -> {
+            if (!released[0]) {
+                released[0] = true;
+                pauseCount--;
+                retryWaiting();
+            }
+        };
+        server.env().scheduler().schedule(timeoutMs, release);
+        return release;
+    }
+
     void expireWaiting(long nowMs) {
         while (!waiting.isEmpty() && nowMs - waiting.element().arrivalMs() >= MAX_WAIT_MS) {
             sendResult(waiting.remove(), ResultCode.RESULT_CODE_UNAVAILABLE);
@@ -131,7 +148,7 @@ final class OperationHandler {
         if (pending.isRead()) {
             flush.request();
             reads.add(pending);
-        } else if (senders.admitWrite(row, pending.getByteCount())) {
+        } else if (pauseCount == 0 && senders.admitWrite(row, pending.getByteCount())) {
             guardWrite(pending);
         } else {
             enqueueOperation(pending);
@@ -151,6 +168,10 @@ final class OperationHandler {
     private void addWrite(PendingOperation pending, long term) {
         if (!replica.isLeader() || replica.getTerm() != term) {
             sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
+            return;
+        }
+        if (pauseCount > 0) {
+            enqueueOperation(pending);
             return;
         }
         flush.request();

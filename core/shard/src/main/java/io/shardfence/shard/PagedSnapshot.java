@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.shard.state.PinnedRows;
 import io.shardfence.shard.state.RowFormat;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
@@ -20,6 +21,7 @@ final class PagedSnapshot {
     private static final int MAX_SKIPPED_PAGE_COUNT = 16;
 
     private final RowSnapshot rows;
+    private final boolean ownsRows;
     private final RowFormat format;
     private final int maxPageBytes;
     private final Long2ObjectLinkedOpenHashMap<RowCursor> cursorsByPage = new Long2ObjectLinkedOpenHashMap<>();
@@ -30,9 +32,23 @@ final class PagedSnapshot {
 
     private record Request(long pageIndex, Consumer<@Nullable RowPage> onPage) {}
 
+    /** Reads {@code pinned}, which its owner closes after this snapshot. */
+    PagedSnapshot(PinnedRows pinned, int maxPageBytes) {
+        this(pinned.getRows(), false, pinned.getFormat(), maxPageBytes);
+    }
+
     PagedSnapshot(ShardState state, int maxPageBytes) {
-        this.rows = state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE));
-        this.format = state.getRowFormat();
+        this(
+                state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE)),
+                true,
+                state.getRowFormat(),
+                maxPageBytes);
+    }
+
+    private PagedSnapshot(RowSnapshot rows, boolean ownsRows, RowFormat format, int maxPageBytes) {
+        this.rows = rows;
+        this.ownsRows = ownsRows;
+        this.format = format;
         this.maxPageBytes = maxPageBytes;
         cursorsByPage.put(0, RowCursor.getDefaultInstance());
     }
@@ -46,7 +62,9 @@ final class PagedSnapshot {
     }
 
     void close() {
-        rows.close();
+        if (ownsRows) {
+            rows.close();
+        }
         while (!requests.isEmpty()) {
             requests.remove().onPage().accept(null);
         }
@@ -75,7 +93,7 @@ final class PagedSnapshot {
         } else if (cursorsByPage.put(pageIndex + 1, next) == null && cursorsByPage.size() > MAX_CURSOR_COUNT) {
             cursorsByPage.removeFirst();
         }
-        if (requests.element().pageIndex() == pageIndex) {
+        if (!requests.isEmpty() && requests.element().pageIndex() == pageIndex) {
             requests.remove().onPage().accept(page);
         }
         serveRequests();

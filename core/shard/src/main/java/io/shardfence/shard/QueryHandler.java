@@ -1,12 +1,12 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ReadSnapshot;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
@@ -15,6 +15,7 @@ import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
+import io.shardfence.transfer.Direction;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers the reads that concern a whole shard: its chunks, its snapshots and key scans. */
 final class QueryHandler {
     private static final int MAX_UNCONFIRMED_COUNT = 1_024;
+    private static final int MAX_PACED_COUNT = 256;
     /** With the next limit, bounds the time that one page spends on chunks without rows. */
     private static final int MAX_SCAN_CHUNKS = 1 << 18;
 
@@ -32,15 +34,18 @@ final class QueryHandler {
     private final ShardState state;
     private final Replica replica;
     private final OpenSnapshots snapshots;
+    private final BackupCuts cuts;
     private final StoreReads storeReads = new StoreReads();
     private int unconfirmedCount;
+    private int pacedCount;
     private boolean closed;
 
-    QueryHandler(ServerContext server, ShardState state, Replica replica, OpenSnapshots snapshots) {
+    QueryHandler(ServerContext server, ShardState state, Replica replica, OpenSnapshots snapshots, BackupCuts cuts) {
         this.server = server;
         this.state = state;
         this.replica = replica;
         this.snapshots = snapshots;
+        this.cuts = cuts;
     }
 
     static ShardQueryReply.Builder createReply(ResultCode code) {
@@ -65,11 +70,18 @@ final class QueryHandler {
             case OPEN_SNAPSHOT ->
                 readRows(peer, query, () -> respond.accept(listChunks().setSnapshotId(snapshots.openSnapshot())));
             case SCAN_KEYS -> readRows(peer, query, () -> scanKeys(query.getScanKeys(), respond));
-            case READ_SNAPSHOT -> scheduleRead(peer, query, () -> readSnapshot(query.getReadSnapshot(), respond));
+            case READ_SNAPSHOT -> schedulePacedRead(peer, query, () -> readSnapshot(query.getReadSnapshot(), respond));
             case SALVAGE_ROWS -> scheduleRead(peer, query, () -> salvageRows(query.getSalvageRows(), respond));
             case CLOSE_SNAPSHOT -> {
                 snapshots.close(query.getCloseSnapshot().getSnapshotId());
                 respond.accept(createReply(ResultCode.RESULT_CODE_OK));
+            }
+            case BACKUP -> {
+                if (BackupCuts.needsCurrentState(query.getBackup())) {
+                    readRows(peer, query, () -> cuts.handleQuery(query.getBackup(), respond));
+                } else {
+                    cuts.handleQuery(query.getBackup(), respond);
+                }
             }
             case QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
         }
@@ -114,6 +126,21 @@ final class QueryHandler {
                     sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
                 }
             });
+        });
+    }
+
+    private void schedulePacedRead(int peer, ShardQuery query, Runnable read) {
+        if (pacedCount == MAX_PACED_COUNT) {
+            sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_OVERLOADED));
+            return;
+        }
+        pacedCount++;
+        // A first page is free, because it is the whole of an empty shard.
+        long byteCount =
+                query.getReadSnapshot().getPageIndex() == 0 ? 0 : server.rules().getMaxPageBytes();
+        server.pacer().acquire(Direction.LOCAL, byteCount, () -> {
+            pacedCount--;
+            scheduleRead(peer, query, read);
         });
     }
 

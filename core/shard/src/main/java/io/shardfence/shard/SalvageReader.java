@@ -28,15 +28,18 @@ record SalvageReader(ServerContext server, ShardState state, Replica replica) {
             respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));
             return;
         }
-        salvage.setFirstPosition(state.getSpace().getFirstPosition(extents.get(0).start()))
+        salvage.setFirstPosition(
+                        state.getSpace().getFirstPosition(extents.get(0).start()))
                 .setLastPosition(state.getSpace().getLastPosition(extents.get(0).end() - 1));
-        int maxBytes = Math.max(1, Math.min(request.getMaxBytes(), server.rules().getMaxPageBytes()));
+        int maxBytes =
+                Math.max(1, Math.min(request.getMaxBytes(), server.rules().getMaxPageBytes()));
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, 1));
         server.replies().getReadScheduler().beginStoreRead();
         Consumer<RowPage> onPage = page -> {
             snapshot.close();
             server.replies().getReadScheduler().endStoreRead(maxBytes);
-            respond.accept(QueryHandler.createPageReply(page.rows(), page.next()).setSalvage(salvage));
+            respond.accept(
+                    QueryHandler.createPageReply(page.rows(), page.next()).setSalvage(salvage));
         };
         snapshot.readIntactRows(request.getFrom(), maxBytes, state.getRowFormat(), onPage, rows -> {
             salvage.setDamaged(rows.isEmpty());

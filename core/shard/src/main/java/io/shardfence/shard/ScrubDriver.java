@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RowCursor;
@@ -13,8 +12,6 @@ import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -165,7 +162,8 @@ final class ScrubDriver {
         pageCount = Math.min(server.rules().getScrubPageCount(), 2 * pageCount);
         ScrubVote vote = new ScrubVote(finished.answers());
         ScrubDigest shortest = vote.getShortestDigest();
-        ScrubProgress.Builder progress = finished.progress().toBuilder().clearFoundDifference().clearDifferenceEnd();
+        ScrubProgress.Builder progress =
+                finished.progress().toBuilder().clearFoundDifference().clearDifferenceEnd();
         ScrubResult.Builder result = ScrubResult.newBuilder().addAllOutvotedNodes(vote.listOutvotedNodes());
         if (vote.isUnanimous()) {
             server.env().tracer().hitProbe(ShardProbe.SCRUB_STEP_AGREED);

@@ -1,17 +1,17 @@
 package io.shardfence.shard;
 
-import io.shardfence.shard.state.ReplicaOrigin;
-import io.shardfence.protocol.wire.ShardEntry;
-import io.shardfence.protocol.wire.Row;
-import java.util.function.Consumer;
-import java.util.List;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ScrubStep;
+import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.shard.state.ReplicaOrigin;
 import io.shardfence.shard.state.ScrubScan;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.transfer.Direction;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one replica's digest of the latest scrub step, a page at a time under the pacer. */
@@ -71,7 +71,10 @@ final class ScrubReader {
         if (index != stepIndex || digest == null) {
             return answer.setAbandoned(true).build();
         }
-        return answer.setDigest(digest).setSavedRows(savedRows).setOriginNode(origin.getNode()).build();
+        return answer.setDigest(digest)
+                .setSavedRows(savedRows)
+                .setOriginNode(origin.getNode())
+                .build();
     }
 
     void onTick(long nowMs) {
@@ -113,7 +116,10 @@ final class ScrubReader {
 
     private void saveRows(ScrubScan running, String name, List<Row> storedRows) {
         List<Row> rows = storedRows.stream()
-                .map(row -> row.toBuilder().setValue(state.getRowFormat().decodeValue(row.getValue().toByteArray())).build())
+                .map(row -> row.toBuilder()
+                        .setValue(
+                                state.getRowFormat().decodeValue(row.getValue().toByteArray()))
+                        .build())
                 .toList();
         Consumer<Boolean> onWritten = isFileDurable -> {
             if (name.equals(fileName)) {

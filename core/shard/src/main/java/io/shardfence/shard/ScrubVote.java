@@ -45,7 +45,11 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
     }
 
     private long countOrigins(Predicate<ScrubMessage> filter) {
-        return answersByNode.values().stream().filter(filter).map(ScrubMessage::getOriginNode).distinct().count();
+        return answersByNode.values().stream()
+                .filter(filter)
+                .map(ScrubMessage::getOriginNode)
+                .distinct()
+                .count();
     }
 
     private Stream<ScrubDigest> streamDigests() {

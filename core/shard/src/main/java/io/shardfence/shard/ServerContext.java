@@ -1,8 +1,8 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.TableFiles;
 import io.shardfence.protocol.wire.Envelope;
@@ -20,6 +20,7 @@ record ServerContext(
         Pacer pacer,
         ShardDirectory directory,
         ClientReplies replies,
+        BackupWork backupWork,
         CopyScheduler copyScheduler) {
     long getNowMs() {
         return env.scheduler().getNowMs();

@@ -1,18 +1,19 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.RebuildStatus;
-import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.DiskReport;
@@ -20,6 +21,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HealthProbe;
 import io.shardfence.protocol.wire.HealthProbeReply;
 import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
@@ -72,6 +74,7 @@ public final class ServerNode implements Endpoint {
                 raftHost.getPacer(),
                 directory,
                 new ClientReplies(env),
+                new BackupWork(env.scheduler()),
                 new CopyScheduler(env.scheduler(), raftHost.getPacer()));
         shards = new HostedShards(server);
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
@@ -97,6 +100,11 @@ public final class ServerNode implements Endpoint {
 
     public Topology getTopology() {
         return server.directory().getTopology();
+    }
+
+    /** Without {@code workers}, the server refuses to upload or load backups. */
+    public void setBackupWorkers(BackupWorkers workers) {
+        server.backupWork().setWorkers(workers);
     }
 
     public void setTopologyListener(Consumer<Topology> listener) {
@@ -240,10 +248,21 @@ public final class ServerNode implements Endpoint {
 
     private void onQuery(int peer, ShardQuery query) {
         ShardReplica shard = shards.find(query.getShard());
-        if (shard != null) {
+        if (query.getBackup().hasLoad()) {
+            QueryHandler.sendReply(
+                    server,
+                    peer,
+                    query,
+                    server.backupWork()
+                            .pollLoad(
+                                    query.getBackup().getBackupId(),
+                                    query.getBackup().getLoad()));
+        } else if (shard != null) {
             shard.onQuery(peer, query);
         } else {
             ResultCode code = query.hasReadSnapshot()
+                            || query.getBackup().hasUpload()
+                            || query.getBackup().getAction() == CutAction.CUT_ACTION_OPEN_SNAPSHOT
                     ? ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED
                     : ResultCode.RESULT_CODE_NOT_LEADER;
             QueryHandler.sendReply(server, peer, query, QueryHandler.createReply(code));
@@ -329,7 +348,9 @@ public final class ServerNode implements Endpoint {
                         .setDisk(describeDisk())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())
                         .addAllDamagedShards(raftHost.listDamagedGroups())
-                        .addAllRebuildingShards(raftHost.describeRebuilds().stream().map(RebuildStatus::getGroup).toList())
+                        .addAllRebuildingShards(raftHost.describeRebuilds().stream()
+                                .map(RebuildStatus::getGroup)
+                                .toList())
                         .setStoreDamaged(raftHost.isStoreDamaged())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))

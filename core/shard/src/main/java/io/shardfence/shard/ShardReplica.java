@@ -41,6 +41,7 @@ final class ShardReplica implements StateMachine {
     private final Proposals proposals;
     private final OperationHandler operations;
     private final OpenSnapshots snapshots;
+    private final BackupCuts cuts;
     private final QueryHandler queries;
     private final ReplicaTables tables;
     private final IncomingCopies incomingCopies;
@@ -65,7 +66,8 @@ final class ShardReplica implements StateMachine {
         senders = new CopySenders(server, state, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
-        queries = new QueryHandler(server, state, replica, snapshots);
+        cuts = new BackupCuts(server, state, replica, proposals, operations, snapshots);
+        queries = new QueryHandler(server, state, replica, snapshots, cuts);
         tables = new ReplicaTables(server, state, replica);
         incomingCopies = new IncomingCopies(server, state, replica, tables);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
@@ -102,6 +104,10 @@ final class ShardReplica implements StateMachine {
         boolean accepted = switch (entry.getActionCase()) {
             case DIRECTIVE -> directiveActions.applyDirective(entry.getDirective());
             case WRITES -> applyWrites(entry.getWrites(), listener);
+            case TAKE_CUT -> {
+                cuts.applyCut(index, entry.getTakeCut());
+                yield true;
+            }
             case COPY -> incomingCopies.applyRequest(index, entry.getCopy());
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
             case SCRUB_STEP, SCRUB_RESULT -> true;
@@ -109,6 +115,9 @@ final class ShardReplica implements StateMachine {
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
         };
+        if (accepted && entry.hasWrites()) {
+            cuts.recordWrite(index);
+        }
         scrubReader.onEntryApplied(index, entry);
         server.env().tracer().onShardEntry(state.getShard(), index, entry, accepted);
         listener.onEntryApplied(accepted);
@@ -247,6 +256,7 @@ final class ShardReplica implements StateMachine {
         operations.expireWaiting(nowMs);
         receiver.onTick(nowMs);
         snapshots.closeIdle(nowMs);
+        cuts.releaseIdle(nowMs);
         incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
         if (replica.isLeader()) {
@@ -300,6 +310,7 @@ final class ShardReplica implements StateMachine {
         operations.abortStoreReads();
         queries.abortStoreReads();
         snapshots.closeAll();
+        cuts.closeCuts();
         scrubReader.cancelStep();
     }
 

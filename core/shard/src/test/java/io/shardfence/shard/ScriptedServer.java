@@ -1,8 +1,8 @@
 package io.shardfence.shard;
 
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Environment;
@@ -54,6 +54,7 @@ final class ScriptedServer {
                 pacer,
                 new ShardDirectory(topology),
                 new ClientReplies(env),
+                new BackupWork(env.scheduler()),
                 new CopyScheduler(env.scheduler(), pacer));
     }
 

@@ -22,14 +22,17 @@ class ScrubVoteTest {
         "aaabb,12345,yyyyy,'[3, 4]'",
         "aaabb,11345,yyyyy,[]"
     })
-    void onlyIndependentReplicasWithSavedRowsOutvote(String hashes, String origins, String saved, String expectedNodes) {
+    void onlyIndependentReplicasWithSavedRowsOutvote(
+            String hashes, String origins, String saved, String expectedNodes) {
         Map<Integer, ScrubMessage> answers = new TreeMap<>();
         for (int node = 0; node < hashes.length(); node++) {
-            answers.put(node, ScrubMessage.newBuilder()
-                    .setDigest(ScrubDigest.newBuilder().setHash(hashes.charAt(node)))
-                    .setOriginNode(origins.charAt(node))
-                    .setSavedRows(saved.charAt(node) == 'y')
-                    .build());
+            answers.put(
+                    node,
+                    ScrubMessage.newBuilder()
+                            .setDigest(ScrubDigest.newBuilder().setHash(hashes.charAt(node)))
+                            .setOriginNode(origins.charAt(node))
+                            .setSavedRows(saved.charAt(node) == 'y')
+                            .build());
         }
 
         assertThat(new ScrubVote(answers).listOutvotedNodes()).hasToString(expectedNodes);

@@ -1,13 +1,13 @@
 package io.shardfence.server;
 
-import io.shardfence.protocol.env.DamagedKeysException;
-import java.util.concurrent.Executors;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.coordinator.state.CoordinatorRules;
+import io.shardfence.protocol.env.BackupWorkers;
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
@@ -36,6 +36,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +51,16 @@ public final class NodeProcess {
     private final NodeEntry node;
     private final boolean bootstrap;
     private final Runnable onFormed;
+    private final Function<Executor, BackupWorkers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
-    private NodeProcess(ClusterFile file, NodeEntry node, boolean bootstrap, Runnable onFormed) {
+    private NodeProcess(
+            ClusterFile file,
+            NodeEntry node,
+            boolean bootstrap,
+            Runnable onFormed,
+            Function<Executor, BackupWorkers> workersFactory) {
+        this.workersFactory = workersFactory;
         this.onFormed = onFormed;
         this.file = file;
         this.node = node;
@@ -63,10 +72,16 @@ public final class NodeProcess {
      *
      * @param bootstrap whether a coordinator without a replica founds the coordinator group
      * @param onFormed runs once, on another thread, when a coordinator has applied an entry of the cluster's log
+     * @param workersFactory creates a server's backup workers, given the executor of its logic thread
      * @throws ConfigException if the cluster file or the credentials do not allow the node to start
      */
-    public static void run(ClusterFile file, String nodeName, boolean bootstrap, Runnable onFormed) {
-        NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed);
+    public static void run(
+            ClusterFile file,
+            String nodeName,
+            boolean bootstrap,
+            Runnable onFormed,
+            Function<Executor, BackupWorkers> workersFactory) {
+        NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed, workersFactory);
         process.checkBootstrap();
         PlatformCheck.checkPlatform();
         ListenerSecurity security = ListenerSecurity.load(file, process.node);
@@ -108,8 +123,8 @@ public final class NodeProcess {
         EventLoopRuntime runtime = EventLoopRuntime.createNode(file, node, this::haltOnFailure);
         runtimeFuture.complete(runtime);
 
-        NodeContext context =
-                runtime.callOnEventLoop(() -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
+        NodeContext context = runtime.callOnEventLoop(
+                () -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -132,7 +147,11 @@ public final class NodeProcess {
     }
 
     private NodeContext startLogic(
-            EventLoopRuntime runtime, DataDirectory directory, LogStore logStore, StateStore stateStore, @Nullable ListenerSecurity security) {
+            EventLoopRuntime runtime,
+            DataDirectory directory,
+            LogStore logStore,
+            StateStore stateStore,
+            @Nullable ListenerSecurity security) {
         Environment env = runtime.getEnvironment();
         ClusterSpec spec = file.toSpec();
         ClusterClient client = new ClusterClient(env, spec.getTopology());
@@ -146,6 +165,7 @@ public final class NodeProcess {
             ServerNode server = new ServerNode(
                     env, logStore, stateStore, savedRows, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
             server.setTopologyListener(client::setTopology);
+            server.setBackupWorkers(workersFactory.apply(runtime));
             Pacer pacer = server.getRaftHost().getPacer();
             client.setWriteLatencyListener(latencyMs -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, latencyMs));
             runtime.addEndpoint(server);
@@ -202,7 +222,9 @@ public final class NodeProcess {
     /** Halts without shutdown hooks: state that violates an invariant must not be handed over or saved. */
     private synchronized void haltOnFailure(Throwable failure) {
         try {
-            if (failure instanceof StorageException || failure instanceof DamagedKeysException || failure instanceof UncheckedIOException) {
+            if (failure instanceof StorageException
+                    || failure instanceof DamagedKeysException
+                    || failure instanceof UncheckedIOException) {
                 LOG.error("{} stops: {}", node.name(), failure.getMessage());
             } else {
                 LOG.error("{} stops after an internal error; please report it with this log", node.name(), failure);

@@ -85,7 +85,8 @@ final class SavedRowFiles implements SavedRows {
     public List<String> listFiles() {
         if (listingPending.compareAndSet(false, true)) {
             fileExecutor.execute(() -> {
-                finishedPaths = streamFiles(FINISHED_SUFFIX).map(File::getPath).sorted().toList();
+                finishedPaths =
+                        streamFiles(FINISHED_SUFFIX).map(File::getPath).sorted().toList();
                 listingPending.set(false);
             });
         }

@@ -1,12 +1,12 @@
 package io.shardfence.fakes;
 
-import io.shardfence.protocol.wire.Row;
-import java.util.TreeMap;
-import java.util.Map;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -26,7 +26,12 @@ final class FakeSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage) {
+    public void readPage(
+            List<KeyRange> ranges,
+            int maxRowCount,
+            int maxBytes,
+            Consumer<StorePage> onPage,
+            Consumer<StorePage> onDamage) {
         List<byte[]> keys = new ArrayList<>();
         List<byte[]> values = new ArrayList<>();
         long[] byteCount = {0};
@@ -36,7 +41,9 @@ final class FakeSnapshot implements StoreSnapshot {
             return fits && keys.add(key) && values.add(value);
         });
         scheduleCompletion(ranges, () -> onPage.accept(new StorePage(keys, values, nextKey)), damage -> {
-            int count = (int) keys.stream().takeWhile(key -> Arrays.compareUnsigned(key, damage.start()) < 0).count();
+            int count = (int) keys.stream()
+                    .takeWhile(key -> Arrays.compareUnsigned(key, damage.start()) < 0)
+                    .count();
             if (!closed) {
                 onDamage.accept(new StorePage(keys.subList(0, count), values.subList(0, count), null));
             }

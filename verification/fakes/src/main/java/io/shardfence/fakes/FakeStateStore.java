@@ -1,17 +1,17 @@
 package io.shardfence.fakes;
 
-import io.shardfence.protocol.env.DamagedKeysException;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.util.TreeSet;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,9 @@ public final class FakeStateStore implements StateStore {
             long readId = ++readCount;
             pendingReadIds.add(readId);
             scheduleRead(
-                    keys.stream().map(key -> KeyRange.createClosed(key, key)).toList(), damage -> pendingReadIds.remove(readId), () -> {
+                    keys.stream().map(key -> KeyRange.createClosed(key, key)).toList(),
+                    damage -> pendingReadIds.remove(readId),
+                    () -> {
                         pendingReadIds.remove(readId);
                         completion.run();
                     });

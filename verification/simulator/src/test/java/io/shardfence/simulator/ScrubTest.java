@@ -1,16 +1,15 @@
 package io.shardfence.simulator;
 
-import com.google.protobuf.ByteString;
-import java.util.random.RandomGenerator;
-import io.shardfence.protocol.wire.Row;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
 import io.shardfence.protocol.wire.StartScrubCommand;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,7 +154,9 @@ class ScrubTest {
         assertThat(readRows(followers.get(1))).isEqualTo(expected);
         assertThat(status.getOutvotedReplicaCount()).isZero();
         assertThat(status.getConflictingShardCount()).isEqualTo(1);
-        assertThat(getSavedRows(followers.get(1))).containsAll(getSavedRows(leader)).hasSize(getSavedRows(leader).size() + 1);
+        assertThat(getSavedRows(followers.get(1)))
+                .containsAll(getSavedRows(leader))
+                .hasSize(getSavedRows(leader).size() + 1);
     }
 
     @Test
@@ -174,12 +176,14 @@ class ScrubTest {
     void rowOfAnOutvotedReplicaStaysSavedAndReportedUntilItsFileIsDeleted() {
         startCluster(3, FULL_PAGE_BYTES);
         SimulatedNode correctNode = getLeader();
-        getFollowers().forEach(node -> node.getStateStore().delete(listRowKeys(node).get(1)));
+        getFollowers()
+                .forEach(node -> node.getStateStore().delete(listRowKeys(node).get(1)));
 
         assertThat(runScrub().getOutvotedReplicaCount()).isEqualTo(1);
 
         assertThat(getSavedRows(correctNode)).hasSize(KEY_COUNT);
-        assertThat(waitForStatus(status -> status.getSavedFileCount() == 3).getSavedFilesList()).hasSize(3);
+        assertThat(waitForStatus(status -> status.getSavedFileCount() == 3).getSavedFilesList())
+                .hasSize(3);
         getServers().forEach(node -> node.getDisk().getSavedRows().clear());
         waitForStatus(status -> status.getSavedFileCount() == 0);
     }
@@ -284,7 +288,9 @@ class ScrubTest {
         readDamagedRow(getFollowers().get(1));
 
         assertAllReplicasAreKeptAsDamaged();
-        simulation.waitWhile(() -> Optional.of(simulation.readStatus()).filter(status -> status.getUnavailableShardCount() == 0).map(String::valueOf));
+        simulation.waitWhile(() -> Optional.of(simulation.readStatus())
+                .filter(status -> status.getUnavailableShardCount() == 0)
+                .map(String::valueOf));
     }
 
     @Test
@@ -309,8 +315,10 @@ class ScrubTest {
         SimulatedNode node = getLeader();
         node.getDisk().corruptRange(new KeyRange(new byte[0], new byte[] {-1}));
 
-        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
-        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() == 1).getProblems(0)).contains("move the directory aside");
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
+        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() == 1).getProblems(0))
+                .contains("move the directory aside");
         assertThat(node.isRunning()).isTrue();
     }
 
@@ -345,7 +353,9 @@ class ScrubTest {
     }
 
     private void assertAllReplicasAreKeptAsDamaged() {
-        assertThat(waitForStatus(status -> status.getDamagedReplicaCount() == getServers().size()).getProblemsList())
+        assertThat(waitForStatus(status ->
+                                status.getDamagedReplicaCount() == getServers().size())
+                        .getProblemsList())
                 .isNotEmpty()
                 .allMatch(problem -> problem.contains("salvage --shard 0"));
         assertThat(getServers()).allMatch(node -> node.isRunning() && node.findShardState(0) != null);

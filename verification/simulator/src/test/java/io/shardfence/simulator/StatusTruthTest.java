@@ -98,7 +98,8 @@ class StatusTruthTest {
         cluster.getScheduler().runFor(SETTLING_MS);
 
         assertThat(cluster.findShardLeader(0).orElseThrow()).isNotSameAs(leader);
-        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys())).noneMatch(DataResult::isFailure);
+        assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
         assertNoSpareReplica(leader.getInfo().getName() + " has a hung disk");
 
         endStall.run();

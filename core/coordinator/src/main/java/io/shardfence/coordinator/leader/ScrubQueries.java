@@ -1,9 +1,9 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
@@ -53,14 +53,17 @@ record ScrubQueries(LeaderContext context) {
             status.setDamagedReplicaCount(status.getDamagedReplicaCount() + 1);
             addProblem(
                     status,
-                    "shard " + shard.getId() + " is damaged on " + context.liveness().getNodeName(node) + ", and "
-                            + describeRemedy(shard, node));
+                    "shard " + shard.getId() + " is damaged on "
+                            + context.liveness().getNodeName(node) + ", and " + describeRemedy(shard, node));
         }
     }
 
     private String describeRemedy(ShardInfo shard, int damagedNode) {
         List<Integer> sources = shard.getReplicasList().stream()
-                .filter(node -> !context.liveness().getRecentHeartbeat(node).getRebuildingShardsList().contains(shard.getId()))
+                .filter(node -> !context.liveness()
+                        .getRecentHeartbeat(node)
+                        .getRebuildingShardsList()
+                        .contains(shard.getId()))
                 .toList();
         if (sources.isEmpty()) {
             return "there is no undamaged replica to rebuild it from; keep every data directory, and save the undamaged"
@@ -91,7 +94,7 @@ record ScrubQueries(LeaderContext context) {
                     "the replicas of shard " + shard + " differ after position "
                             + HexFormat.of().toHexDigits(progress.getConflictPosition())
                             + " without a majority of independent replicas, or one could not save its rows;"
- + " nothing was discarded, and reads depend on which one leads");
+                            + " nothing was discarded, and reads depend on which one leads");
         }
     }
 

@@ -32,6 +32,19 @@ public record PositionRange(BigDecimal start, BigDecimal end) {
         return ChunkSpace.createRange(findFirstChunk(space, start), findFirstChunk(space, end));
     }
 
+    /** Returns the first position within the range, which is above {@link #getLastPosition} if it has none. */
+    public BigInteger getFirstPosition() {
+        return roundUp(start);
+    }
+
+    public BigInteger getLastPosition() {
+        return roundUp(end).subtract(BigInteger.ONE);
+    }
+
+    private static BigInteger roundUp(BigDecimal bound) {
+        return bound.movePointLeft(2).setScale(0, RoundingMode.CEILING).toBigInteger();
+    }
+
     private static BigDecimal parseBound(String text) {
         return text.endsWith("%")
                 ? new BigDecimal(text.substring(0, text.length() - 1)).multiply(POSITION_COUNT)
@@ -40,8 +53,7 @@ public record PositionRange(BigDecimal start, BigDecimal end) {
 
     /** Returns the first chunk that starts at or after {@code bound}, or the chunk count. */
     private static int findFirstChunk(ChunkSpace space, BigDecimal bound) {
-        BigInteger position =
-                bound.movePointLeft(2).setScale(0, RoundingMode.CEILING).toBigInteger();
+        BigInteger position = roundUp(bound);
         if (position.bitLength() > Long.SIZE) {
             return space.chunkCount();
         }

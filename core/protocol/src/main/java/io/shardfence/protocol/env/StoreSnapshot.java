@@ -18,7 +18,12 @@ public interface StoreSnapshot extends AutoCloseable {
     }
 
     /** If the read meets a damaged block, {@code onDamage} gets the rows before it, and {@code onPage} never runs. */
-    void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage);
+    void readPage(
+            List<KeyRange> ranges,
+            int maxRowCount,
+            int maxBytes,
+            Consumer<StorePage> onPage,
+            Consumer<StorePage> onDamage);
 
     /**
      * Writes rows to a table file for {@link KeyValueStore#ingestTable}. Each key loses its first {@code

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
@@ -11,7 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The LOAD operation. For routing and deduplication it is a write to its first key. */
+/** The LOAD and REPLACE operations. For routing and deduplication each is a write to its first key. */
 final class BulkLoad {
     private BulkLoad() {}
 
@@ -37,15 +38,17 @@ final class BulkLoad {
             insertions.add(new Insertion(extent, address, row.getValue()));
             previous = address;
         }
-        if (insertions.stream()
-                .anyMatch(insertion -> state.rows.hasRow(insertion.extent().storageId(), insertion.address()))) {
+        if (load.getKind() == OperationKind.OPERATION_KIND_LOAD
+                && insertions.stream()
+                        .anyMatch(insertion ->
+                                state.rows.hasRow(insertion.extent().storageId(), insertion.address()))) {
             return ResultCode.RESULT_CODE_NO_MATCH;
         }
         for (Insertion insertion : insertions) {
             state.addByteCount(state.rows.writeRow(
                     insertion.extent().storageId(),
                     insertion.address(),
-                    insertion.value().toByteArray()));
+                    state.getRowFormat().encodeValue(insertion.value())));
             state.env.tracer().onRowChange(state.shard, insertion.address().chunk());
         }
         return ResultCode.RESULT_CODE_OK;

@@ -36,7 +36,8 @@ public final class EntryReads {
     private void collectWriteReads(Operation write, List<byte[]> keys) {
         if (write.getKind() == OperationKind.OPERATION_KIND_LOAD) {
             BulkLoad.decodeRows(write.getValue()).forEach(row -> collectRowRead(row.getKey(), keys));
-        } else if (write.getKind() != OperationKind.OPERATION_KIND_SET) {
+        } else if (write.getKind() != OperationKind.OPERATION_KIND_SET
+                && write.getKind() != OperationKind.OPERATION_KIND_REPLACE) {
             collectRowRead(write.getKey(), keys);
         }
     }

@@ -49,6 +49,10 @@ public final class ReplicaOrigin {
         node = newNode;
         nextNode = newNextNode;
         state.store.put(
-                StoreKeys.ORIGIN, ByteBuffer.allocate(2 * Integer.BYTES).putInt(node).putInt(nextNode).array());
+                StoreKeys.ORIGIN,
+                ByteBuffer.allocate(2 * Integer.BYTES)
+                        .putInt(node)
+                        .putInt(nextNode)
+                        .array());
     }
 }

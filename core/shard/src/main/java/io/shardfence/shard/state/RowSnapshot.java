@@ -1,12 +1,13 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.wire.Row;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,21 +44,23 @@ public final class RowSnapshot implements AutoCloseable {
 
     /** As {@link #readPage}, with the values as their users wrote them instead of as they are stored. */
     public void readDecodedPage(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage) {
-        snapshot.readPage(
-                listRanges(from),
-                Integer.MAX_VALUE,
-                maxBytes,
-                page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
+        readStorePage(from, maxBytes, page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
+    }
+
+    void readStorePage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
+        snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onPage);
     }
 
     /** As {@link #readDecodedPage}. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
-    public void readIntactRows(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage, Consumer<List<Row>> onDamage) {
+    public void readIntactRows(
+            RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage, Consumer<List<Row>> onDamage) {
         snapshot.readPage(
                 listRanges(from),
                 Integer.MAX_VALUE,
                 maxBytes,
                 page -> onPage.accept(RowPage.decode(page, format::decodeValue)),
-                page -> onDamage.accept(RowPage.decode(page, format::decodeValue).rows()));
+                page -> onDamage.accept(
+                        RowPage.decode(page, format::decodeValue).rows()));
     }
 
     /** Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. */

@@ -1,21 +1,22 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import java.util.Comparator;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubStep;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Digests the rows of one scrub step as of its creation. Equal replicas have equal pages, and so equal digests. */
 public final class ScrubScan implements AutoCloseable {
-    public static final Comparator<RowCursor> CURSOR_ORDER = Comparator.comparing(RowCursor::getPosition, Long::compareUnsigned)
+    public static final Comparator<RowCursor> CURSOR_ORDER = Comparator.comparing(
+                    RowCursor::getPosition, Long::compareUnsigned)
             .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
 
     private final ScrubStep step;
@@ -62,7 +63,9 @@ public final class ScrubScan implements AutoCloseable {
     public void readPage(Consumer<List<Row>> onRead) {
         rows.readPage(Objects.requireNonNull(cursor), Integer.MAX_VALUE, step.getPageBytes(), page -> {
             List<Row> pageRows = step.hasEnd()
-                    ? page.rows().stream().takeWhile(row -> !reachesEnd(createCursor(row))).toList()
+                    ? page.rows().stream()
+                            .takeWhile(row -> !reachesEnd(createCursor(row)))
+                            .toList()
                     : page.rows();
             long byteCount = 0;
             for (Row row : pageRows) {
@@ -85,7 +88,10 @@ public final class ScrubScan implements AutoCloseable {
     }
 
     private static RowCursor createCursor(Row row) {
-        return RowCursor.newBuilder().setPosition(Positions.hashKey(row.getKey())).setKey(row.getKey()).build();
+        return RowCursor.newBuilder()
+                .setPosition(Positions.hashKey(row.getKey()))
+                .setKey(row.getKey())
+                .build();
     }
 
     /** The cursor is stored and reported, so it has a user's key only within a tag, whose rows share a position. */

@@ -92,4 +92,9 @@ public class ShardRules {
     public long getMinDeleteRecordBudgetBytes() {
         return 4 << 20;
     }
+
+    /** Returns whether the rows are still those of a backup's cut. The pause does not prove it: it ends by a timer or a failover. */
+    public boolean isCutUnchanged(long cutIndex, long lastWriteIndex) {
+        return lastWriteIndex < cutIndex;
+    }
 }

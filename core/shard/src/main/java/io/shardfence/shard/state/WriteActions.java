@@ -35,6 +35,7 @@ public final class WriteActions {
         ResultCode code = state.writeRecords.findResult(write, extent.mapVersion());
         if (code == null) {
             code = write.getKind() == OperationKind.OPERATION_KIND_LOAD
+                            || write.getKind() == OperationKind.OPERATION_KIND_REPLACE
                     ? BulkLoad.insertRows(state, write)
                     : changeRow(write, row, extent, copy);
             state.writeRecords.add(write, row.chunk(), code);

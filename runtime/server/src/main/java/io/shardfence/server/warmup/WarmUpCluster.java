@@ -1,6 +1,5 @@
 package io.shardfence.server.warmup;
 
-import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
@@ -10,6 +9,7 @@ import io.shardfence.fakes.FakeLogStore;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
+import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Tracer;

@@ -1,10 +1,10 @@
 package io.shardfence.storage.rocks;
 
-import java.util.Set;
 import io.shardfence.protocol.env.KeyRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -1,13 +1,13 @@
 package io.shardfence.storage.rocks;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Objects;
 import io.shardfence.protocol.env.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Holder;
@@ -36,7 +36,9 @@ final class PointReader {
 
     byte @Nullable [] readBlocking(KeyLookup lookup) throws RocksDBException {
         // Not multiGetAsList, which reports a failed read as a missing key.
-        return lookup.awaitIsInOverlay(threads) ? lookup.getOverlayValue() : trackRead(() -> database.rocks.get(lookup.key()));
+        return lookup.awaitIsInOverlay(threads)
+                ? lookup.getOverlayValue()
+                : trackRead(() -> database.rocks.get(lookup.key()));
     }
 
     void read(Overlay overlay, List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
@@ -48,13 +50,16 @@ final class PointReader {
             if (!readFromMemory(lookup, results, index)) {
                 pendingCount.incrementAndGet();
                 int valueIndex = index;
-                threads.readers.submit(() -> errors.runReportingCorruption(() -> {
-                    results.setValue(
-                            valueIndex, results.hasCapacity(valueIndex) ? readBlocking(lookup) : readExistence(lookup));
-                    if (pendingCount.decrementAndGet() == 0) {
-                        threads.runOnLogicThread(() -> onValues.accept(results.values));
-                    }
-                }, () -> {}));
+                threads.readers.submit(() -> errors.runReportingCorruption(
+                        () -> {
+                            results.setValue(
+                                    valueIndex,
+                                    results.hasCapacity(valueIndex) ? readBlocking(lookup) : readExistence(lookup));
+                            if (pendingCount.decrementAndGet() == 0) {
+                                threads.runOnLogicThread(() -> onValues.accept(results.values));
+                            }
+                        },
+                        () -> {}));
             }
         }
         if (pendingCount.decrementAndGet() == 0) {
@@ -71,7 +76,9 @@ final class PointReader {
         if (lookup.awaitIsInOverlay(threads)) {
             return lookup.getOverlayValue();
         }
-        return trackRead(() -> database.rocks.get(lookup.key(), EMPTY_BUFFER) == RocksDB.NOT_FOUND ? null : KeyValueStore.OMITTED_VALUE);
+        return trackRead(() -> database.rocks.get(lookup.key(), EMPTY_BUFFER) == RocksDB.NOT_FOUND
+                ? null
+                : KeyValueStore.OMITTED_VALUE);
     }
 
     private byte @Nullable [] trackRead(DatabaseRead read) throws RocksDBException {

@@ -12,7 +12,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /** The basic options of a database, its error reporting, and the native objects that close with it. */
 final class RocksInstance implements AutoCloseable {

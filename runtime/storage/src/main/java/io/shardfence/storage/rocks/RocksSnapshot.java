@@ -42,7 +42,12 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage, Consumer<StorePage> onDamage) {
+    public void readPage(
+            List<KeyRange> ranges,
+            int maxRowCount,
+            int maxBytes,
+            Consumer<StorePage> onPage,
+            Consumer<StorePage> onDamage) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         List<byte[]> keys = new ArrayList<>();
         List<byte[]> values = new ArrayList<>();

@@ -129,8 +129,10 @@ final class StateDatabase {
 
     /** Includes a block that the disk or the file system refuses to read. RocksDB's own words are not localized. */
     static boolean isCorruption(@Nullable Status status) {
-        return status != null && (status.getCode() == Status.Code.Corruption
-                || (status.getCode() == Status.Code.IOError && String.valueOf(status.getState()).contains("While pread")));
+        return status != null
+                && (status.getCode() == Status.Code.Corruption
+                        || (status.getCode() == Status.Code.IOError
+                                && String.valueOf(status.getState()).contains("While pread")));
     }
 
     /** Returns the compressed size of {@code range} in the table files, including deleted and overwritten rows. */

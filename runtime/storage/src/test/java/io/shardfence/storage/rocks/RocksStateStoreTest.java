@@ -1,12 +1,9 @@
 package io.shardfence.storage.rocks;
 
-import java.util.stream.IntStream;
-import org.rocksdb.Status;
-import java.util.function.Predicate;
-import io.shardfence.protocol.env.DamagedKeysException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
@@ -19,12 +16,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 class RocksStateStoreTest {
@@ -148,7 +148,8 @@ class RocksStateStoreTest {
     /** The texts are those of RocksDB, with an injected EIO and at the descriptor limit. */
     @Test
     void onlyAFailedReadOfABlockCountsAsDamage() {
-        Predicate<String> isDamage = text -> StateDatabase.isCorruption(new Status(Status.Code.IOError, Status.SubCode.None, text));
+        Predicate<String> isDamage =
+                text -> StateDatabase.isCorruption(new Status(Status.Code.IOError, Status.SubCode.None, text));
 
         assertThat(isDamage)
                 .accepts("While pread offset 8192 len 20480: state/000008.sst: Input/output error")
@@ -164,7 +165,12 @@ class RocksStateStoreTest {
         try (StoreDriver driver = openStore()) {
             KeyRange reported = driver.waitForResult(listener -> {
                 driver.store.setCorruptionListener(listener);
-                driver.store.read(IntStream.range(0, 100).mapToObj(index -> StoreDriver.createKey(1, index)).toList(), 0, values -> {});
+                driver.store.read(
+                        IntStream.range(0, 100)
+                                .mapToObj(index -> StoreDriver.createKey(1, index))
+                                .toList(),
+                        0,
+                        values -> {});
             });
 
             assertThat(reported.start()).isEmpty();

@@ -1,12 +1,12 @@
 package io.shardfence.simulator.cluster;
 
-import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeLogStore;
 import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
+import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
@@ -207,7 +207,13 @@ public final class SimulatedNode {
             coordinator.start();
         } else {
             server = new ServerNode(
-                    env, logStore, stateStore, new FakeSavedRows(disk, process), spec.getTopology(), rules.createShardRules(cluster.getShape()), options);
+                    env,
+                    logStore,
+                    stateStore,
+                    new FakeSavedRows(disk, process),
+                    spec.getTopology(),
+                    rules.createShardRules(cluster.getShape()),
+                    options);
             port.addEndpoint(server);
             server.start();
         }

@@ -1,11 +1,11 @@
 package io.shardfence.simulator.fault;
 
-import io.shardfence.raft.RaftHost;
-import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.fakes.FakeTableFiles.Damage;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.raft.RaftHost;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
@@ -89,7 +89,8 @@ final class WrongDisks {
             return () -> {};
         }
         damagedNodes.put(node.getInfo().getRole(), node);
-        KeyRange range = RaftHost.getGroupRange(Draws.pickOne(random, node.getShardViews()).shard());
+        KeyRange range = RaftHost.getGroupRange(
+                Draws.pickOne(random, node.getShardViews()).shard());
         node.getDisk().corruptRangeForAsynchronousReads(range);
         return () -> readUntilRepaired(node, range);
     }

@@ -1,0 +1,157 @@
+package io.shardfence.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.backup.ClusterRows;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.api.backup.RowSource;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.hold.SignalGuard;
+import io.shardfence.cli.support.ClusterCommand;
+import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.Text;
+import io.shardfence.config.DurableFiles;
+import io.shardfence.coordinator.state.PositionRange;
+import io.shardfence.httpapi.RowLineWriter;
+import io.shardfence.protocol.Positions;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "export", description = "Write rows as JSON Lines, from the cluster or from a backup.")
+public final class ExportCommand extends ClusterCommand {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    @Mixin
+    private RepositoryOptions.WithBackup repositoryOptions;
+
+    @Option(names = "--key", paramLabel = "KEY", description = "Only this row.")
+    private @Nullable String textKey;
+
+    @Option(names = "--key-base64", paramLabel = "KEY", description = "As --key, for a key that is not text.")
+    private @Nullable String base64Key;
+
+    @Option(
+            names = "--range",
+            paramLabel = "A..B",
+            description = "Only these positions, as percentages or 16 hex digits.")
+    private @Nullable String range;
+
+    @Option(names = "--output", required = true, paramLabel = "FILE", description = "The file to write or replace.")
+    private Path output;
+
+    /** The positions, both inclusive, and within them perhaps only one key. */
+    private record Selection(
+            long firstPosition, long lastPosition, @Nullable ByteString key) {}
+
+    @Override
+    public Integer call() throws Exception {
+        if (!repositoryOptions.isPresent()) {
+            return super.call();
+        }
+        Selection selection = parseSelection();
+        try (Repository repository = repositoryOptions.openRepository()) {
+            BackupReader reader = new BackupReader(repository, repositoryOptions.readManifest(repository));
+            return writeRows(writer ->
+                    reader.readPositions(selection.firstPosition(), selection.lastPosition(), (key, value) -> {
+                        if (selection.key() == null || key.equals(selection.key())) {
+                            writer.acceptRow(key, value);
+                        }
+                    }));
+        }
+    }
+
+    @Override
+    protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        Selection selection = parseSelection();
+        ByteString key = selection.key();
+        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            ClusterRows rows = new ClusterRows(client);
+            return writeRows(
+                    key != null
+                            ? writer -> rows.readKeys(List.of(key), writer)
+                            : writer ->
+                                    rows.readPositions(selection.firstPosition(), selection.lastPosition(), writer));
+        }
+    }
+
+    private Selection parseSelection() {
+        if (Stream.of(textKey, base64Key, range).filter(Objects::nonNull).count() > 1) {
+            throw new IllegalArgumentException("give at most one of --key, --key-base64 and --range");
+        } else if (textKey != null || base64Key != null) {
+            byte[] key = textKey != null
+                    ? textKey.getBytes(UTF_8)
+                    : Base64.getDecoder().decode(base64Key);
+            return new Selection(Positions.hashKey(key), Positions.hashKey(key), ByteString.copyFrom(key));
+        }
+        return PositionRange.parse(range == null ? "0%..100%" : range)
+                .filter(parsed -> parsed.getFirstPosition().compareTo(parsed.getLastPosition()) <= 0)
+                .map(parsed -> new Selection(
+                        parsed.getFirstPosition().longValue(),
+                        parsed.getLastPosition().longValue(),
+                        null))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "--range must be " + PositionRange.SYNTAX + ", but is '" + range + "'"));
+    }
+
+    private int writeRows(RowSource source) throws IOException, InterruptedException {
+        if (Files.exists(output) && !Files.isRegularFile(output)) {
+            throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
+        }
+        Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
+        Path directory = Objects.requireNonNull(target.getParent());
+        DurableFiles.createDirectories(directory);
+        RowCounter counter = new RowCounter();
+        try (SignalGuard unused = new SignalGuard()) {
+            Path partialFile = Files.createTempFile(directory, ".", ".partial");
+            try {
+                writeFile(partialFile, writer -> source.readRows(counter.countBefore(writer)));
+                Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(partialFile);
+            }
+        }
+        DurableFiles.syncDirectory(directory);
+        Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
+        tree.put("path", output.toString());
+        printResult(
+                tree,
+                () -> "wrote " + Text.escapeUnprintable(output.toString()) + ": "
+                        + BackupReports.formatCounts(counter));
+        return ExitCodes.OK;
+    }
+
+    private static void writeFile(Path file, RowSource source) throws IOException, InterruptedException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            try (RowLineWriter writer =
+                    new RowLineWriter(new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES))) {
+                source.readRows((key, value) -> {
+                    try {
+                        writer.acceptRow(key, value);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+            }
+            channel.force(true);
+        }
+    }
+}

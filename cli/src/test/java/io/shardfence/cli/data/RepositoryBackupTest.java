@@ -1,0 +1,388 @@
+package io.shardfence.cli.data;
+
+import static io.shardfence.cli.fixture.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.RepositoryBackup;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.StopCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(600)
+class RepositoryBackupTest {
+    private static final int ROW_COUNT = 4_000;
+
+    @RegisterExtension
+    static final TestCluster SOURCE = new TestCluster(new LocalClusterOptions(
+            1, 3, null, layout -> layout.setShardCount(3).setChunkCount(48)));
+
+    private final Random random = new Random(1);
+    private final Map<String, String> rows = new TreeMap<>();
+    private Path directory;
+    private Path repository;
+
+    @BeforeEach
+    void loadRows(@TempDir Path temporaryDirectory) {
+        directory = temporaryDirectory;
+        repository = directory.resolve("repository");
+        rows.putAll(TestRows.readRows(SOURCE));
+        changeRows(IntStream.range(0, ROW_COUNT));
+    }
+
+    @Nested
+    class Restores {
+        @RegisterExtension
+        final TestCluster target = new TestCluster(new LocalClusterOptions(
+                1, 2, null, layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(7)));
+
+        @Test
+        void incrementalBackupsFollowWritesAndDeletesThroughMovesAndPrunes() throws IOException {
+            long fullByteCount =
+                    runOnRepository(0, "backup").get("added_byte_count").asLong();
+            Map<String, Map<String, String>> rowsByBackup = new TreeMap<>();
+            for (int night = 0; night < 3; night++) {
+                deleteRows(random.ints(100, 0, ROW_COUNT));
+                changeRows(random.ints(100, 0, ROW_COUNT));
+                SOURCE.runJson(0, "reshard", "--range", night * 20 + "%..90%", "--to", "" + night, "--wait");
+                JsonNode backup = runOnRepository(0, "backup");
+                assertThat(backup.get("added_byte_count").asLong()).isLessThan(fullByteCount / 10);
+                rowsByBackup.put(backup.get("backup").asText(), new TreeMap<>(rows));
+            }
+
+            assertThat(runOnRepository(0, "backup", "prune", "--keep", "3").get("deleted"))
+                    .hasSize(1);
+            assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))
+                    .containsExactlyElementsOf(rowsByBackup.keySet());
+            for (var backup : rowsByBackup.entrySet()) {
+                assertThat(exportRows("--backup", backup.getKey())).isEqualTo(backup.getValue());
+            }
+            assertThat(restoreNewest(0).get("row_count").asInt()).isEqualTo(rows.size());
+            assertThat(TestRows.readRows(target)).isEqualTo(rows);
+            assertThat(TestRows.readRows(SOURCE)).isEqualTo(rows);
+            assertThat(restoreNewest(0).get("result").asText()).isEqualTo("already_restored");
+
+            String fullId = runOnRepository(0, "backup", "--full").get("backup").asText();
+            runOnRepository(0, "backup", "prune", "--keep", "1");
+            assertThat(repository.resolve("data").toFile().list()).containsExactly(fullId);
+            assertThat(SOURCE.getAdmin().getStatus().getLastBackup().getBackup())
+                    .isEqualTo(fullId);
+        }
+
+        @Test
+        void corruptBlockLeavesTheRestoreUnfinishedUntilTheFileIsRepaired() throws IOException {
+            rows.put("large", "x".repeat(Limits.MAX_VALUE_BYTES));
+            TestRows.writeRows(SOURCE, rows);
+            runOnRepository(0, "backup");
+            Path file = findFile("rows-");
+            byte[] intact = Files.readAllBytes(file);
+            Files.write(file, flipBit(intact));
+
+            assertThat(restoreNewest(3).toString()).contains(file.getFileName().toString());
+            Files.write(file, intact);
+            assertThat(restoreNewest(0).get("result").asText()).isEqualTo("resumed");
+            assertThat(TestRows.readRows(target)).isEqualTo(rows);
+        }
+
+        private JsonNode restoreNewest(int expectedExitCode) {
+            return target.runJson(expectedExitCode, "restore", "--repository", repository.toString());
+        }
+    }
+
+    @Test
+    void backupThatHasAWriteHasEveryWriteThatWasAcknowledgedBeforeIt() throws Exception {
+        int keyCount = 16;
+        AtomicLong acknowledged = new AtomicLong();
+        AtomicBoolean done = new AtomicBoolean();
+        try (ShardfenceClient client = TestRows.connectClient(SOURCE)) {
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+                for (long number = 1; !done.get(); acknowledged.set(number++)) {
+                    client.set(("ordered" + number % keyCount).getBytes(UTF_8), ("" + number).getBytes(UTF_8))
+                            .join();
+                }
+            });
+            waitUntil("every key is written", () -> acknowledged.get() > keyCount);
+            for (int count = 0; count < 5; count++) {
+                long acknowledgedBefore = acknowledged.get();
+                runOnRepository(0, "backup", "--max-pause", "1s");
+                List<Long> numbers = exportRows().entrySet().stream()
+                        .filter(row -> row.getKey().startsWith("ordered"))
+                        .map(row -> Long.valueOf(row.getValue()))
+                        .sorted()
+                        .toList();
+                assertThat(numbers).hasSize(keyCount);
+                assertThat(numbers.get(keyCount - 1))
+                        .isEqualTo(numbers.get(0) + keyCount - 1)
+                        .isGreaterThanOrEqualTo(acknowledgedBefore);
+            }
+            done.set(true);
+            writer.join();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows-", "part-", "layer-"})
+    void verifyNamesADamagedFileAndTheNextBackupDoesNotBuildOnAMissingOne(String prefix) throws IOException {
+        runOnRepository(0, "backup");
+        Path file = findFile(prefix);
+        byte[] intact = Files.readAllBytes(file);
+        runOnRepository(0, "backup");
+
+        for (byte[] damaged : List.of(
+                flipBit(intact), Arrays.copyOf(intact, intact.length - 1), Files.readAllBytes(findFile("summary")))) {
+            Files.write(file, damaged);
+            assertThat(runOnRepository(3, "verify").toString())
+                    .contains(repository.relativize(file).toString());
+        }
+        Files.delete(file);
+        assertThat(runOnRepository(3, "verify", "--quick").toString()).contains(file.getFileName() + " is missing");
+        runOnRepository(3, "backup", "prune", "--keep", "1");
+        assertThat(runOnRepository(0, "backup").get("incremental").asBoolean()).isFalse();
+        assertThat(runOnRepository(0, "verify").get("row_count").asInt()).isEqualTo(rows.size());
+    }
+
+    @Test
+    void encryptedRepositoryNeedsItsKey() throws IOException {
+        String keyFile =
+                Files.writeString(directory.resolve("key"), "k".repeat(32)).toString();
+        String otherKeyFile =
+                Files.writeString(directory.resolve("other"), "o".repeat(32)).toString();
+        runOnRepository(0, "backup", "--key-file", keyFile);
+
+        assertThat(runOnRepository(2, "backup").toString()).contains("is encrypted");
+        assertThat(runOnRepository(2, "verify", "--key-file", otherKeyFile).toString())
+                .contains("another key");
+        assertThat(exportRows("--key-file", keyFile)).isEqualTo(rows);
+    }
+
+    @Test
+    void exportSelectsAKeyOrARangeAndImportOverwritesOnlyOnRequest() throws IOException {
+        runOnRepository(0, "backup");
+        Map<String, String> firstHalf = new TreeMap<>(rows);
+        firstHalf.keySet().removeIf(key -> Positions.hashKey(key.getBytes(UTF_8)) < 0);
+        assertThat(exportRows("--range", "0%..50%")).isEqualTo(firstHalf);
+        Path live = directory.resolve("live.jsonl");
+        SOURCE.runJson(0, "export", "--range", "0%..50%", "--output", live.toString());
+        assertThat(live).hasSameBinaryContentAs(getExportFile());
+
+        assertThat(exportRows("--key", "absent")).isEmpty();
+        assertThat(exportRows("--key", "key7")).isEqualTo(Map.of("key7", rows.get("key7")));
+        TestRows.writeRows(SOURCE, Map.of("key7", "mistake"));
+        assertThat(SOURCE.runJson(0, "import", getExportFile().toString())
+                        .get("skipped_count")
+                        .asInt())
+                .isOne();
+        assertThat(TestRows.readRows(SOURCE)).containsEntry("key7", "mistake");
+        SOURCE.runJson(0, "import", getExportFile().toString(), "--overwrite");
+        assertThat(TestRows.readRows(SOURCE)).isEqualTo(rows);
+    }
+
+    @Test
+    void binaryRowRoundTripsAndAnInvalidLineImportsNothing() throws IOException {
+        byte[] key = {-1, 0};
+        String line = "{\"key_base64\":\"/wA=\",\"value_base64\":\"gAo=\"}\n";
+        Path file = Files.writeString(directory.resolve("binary.jsonl"), line + "{\"key\":\"alone\"}\n");
+        try (ShardfenceClient client = TestRows.connectClient(SOURCE)) {
+            assertThat(SOURCE.runJson(2, "import", file.toString()).toString()).contains("line 2");
+            assertThat(client.exists(key).join()).isFalse();
+
+            SOURCE.runJson(0, "import", Files.writeString(file, line).toString());
+            SOURCE.runJson(
+                    0,
+                    "export",
+                    "--key-base64",
+                    "/wA=",
+                    "--output",
+                    getExportFile().toString());
+            assertThat(client.get(key).join().orElseThrow()).containsExactly(-128, 10);
+            client.delete(key).join();
+            assertThat(getExportFile()).hasSameBinaryContentAs(file);
+        }
+    }
+
+    @Test
+    void unwritableRepositoryFailsTheBackupAndKeepsTheEarlierOne() throws Exception {
+        String earlierId = runOnRepository(0, "backup").get("backup").asText();
+
+        assertThatThrownBy(() -> runBackup(id ->
+                        Files.createSymbolicLink(repository.resolve("data").resolve(id), directory.resolve("absent"))))
+                .hasMessageContaining("no replica could upload")
+                .hasMessageContaining("server-1");
+
+        assertThat(repository.resolve("data").toFile().list()).containsExactly(earlierId);
+        assertThat(repository.resolve("pending")).isEmptyDirectory();
+        assertThat(exportRows()).isEqualTo(rows);
+    }
+
+    @Test
+    void anotherProcessResumesTheCutOnFollowersWhileAPruneRuns() throws Exception {
+        runOnRepository(0, "backup");
+        changeRows(IntStream.range(0, 100));
+        Map<String, String> rowsAtCut = new TreeMap<>(rows);
+        waitUntil(
+                "every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
+        String leader = SOURCE.getAdmin().getShards().getShards(0).getLeader();
+
+        BackupManifest resumed = runBackup(id -> {
+            changeRows(IntStream.range(0, 100));
+            SOURCE.killNode(leader);
+            try {
+                runOnRepository(0, "backup", "prune", "--keep", "1");
+                assertThat(SOURCE.runCli("backup", "--repository", repository.toString())
+                                .expectExitCode(0)
+                                .err())
+                        .contains("resuming the unfinished backup " + id)
+                        .doesNotContain("discarding");
+            } finally {
+                SOURCE.getLocalCluster().startNode(leader);
+            }
+        });
+
+        assertThat(exportRows("--backup", resumed.getBackupId())).isEqualTo(rowsAtCut);
+        assertThat(exportRows()).isEqualTo(rows);
+    }
+
+    @Test
+    void holdOfAKilledBackupIsReleasedByTheCoordinator() {
+        SOURCE.getAdmin()
+                .stop(
+                        "killed",
+                        StopCommand.newBuilder()
+                                .setHold("backup")
+                                .setReleaseAfterMs(100)
+                                .build());
+        SOURCE.getAdmin()
+                .stop(
+                        "running",
+                        StopCommand.newBuilder()
+                                .setHold("backup")
+                                .setReleaseAfterMs(600_000)
+                                .build());
+
+        waitUntil(
+                "one hold is released", () -> SOURCE.getAdmin().getBriefStatus().getHoldsCount() == 1);
+        SOURCE.runJson(3, "start", "--stop-id", "killed");
+        SOURCE.runJson(0, "start", "--stop-id", "running");
+    }
+
+    /** {@code afterCut} gets the backup's id, between the cut and the first upload. */
+    private BackupManifest runBackup(ThrowingConsumer<String> afterCut) throws Exception {
+        Duration timeout = Duration.ofSeconds(1);
+        try (Repository opened = Repository.open(RepositoryAccess.newBuilder()
+                        .setLocation(repository.toString())
+                        .build());
+                ShardfenceClient client = TestRows.connectClient(SOURCE)) {
+            Consumer<String> notices = notice -> {
+                if (notice.startsWith("cut backup")) {
+                    afterCut.accept(notice.split(" ", -1)[2]);
+                }
+            };
+            return new RepositoryBackup(SOURCE.getAdmin(), client, opened, timeout, notices).addBackup(false, cut -> {
+                SOURCE.runJson(0, "stop");
+                StatusReply status = SOURCE.getAdmin().getBriefStatus();
+                assertThat(cut.takeCut(status, timeout, timeout)).isTrue();
+                SOURCE.runJson(0, "start");
+                return status;
+            });
+        }
+    }
+
+    private JsonNode runOnRepository(int expectedExitCode, String... arguments) {
+        return SOURCE.runJson(
+                expectedExitCode,
+                Stream.concat(Stream.of(arguments), Stream.of("--repository", repository.toString()))
+                        .toArray(String[]::new));
+    }
+
+    private Path getExportFile() {
+        return directory.resolve("export.jsonl");
+    }
+
+    private Map<String, String> exportRows(String... options) throws IOException {
+        runOnRepository(
+                0,
+                Stream.concat(Stream.of("export", "--output", getExportFile().toString()), Stream.of(options))
+                        .toArray(String[]::new));
+        Map<String, String> exported = new TreeMap<>();
+        ObjectMapper mapper = new ObjectMapper();
+        for (String line : Files.readAllLines(getExportFile())) {
+            JsonNode row = mapper.readTree(line);
+            assertThat(exported.put(row.get("key").asText(), row.get("value").asText()))
+                    .isNull();
+        }
+        return exported;
+    }
+
+    private void changeRows(IntStream indexes) {
+        Map<String, String> changes = new TreeMap<>();
+        indexes.forEach(index -> {
+            byte[] value = new byte[400];
+            random.nextBytes(value);
+            changes.put(formatKey(index), HexFormat.of().formatHex(value));
+        });
+        TestRows.writeRows(SOURCE, changes);
+        rows.putAll(changes);
+    }
+
+    private void deleteRows(IntStream indexes) {
+        try (ShardfenceClient client = TestRows.connectClient(SOURCE)) {
+            indexes.mapToObj(RepositoryBackupTest::formatKey).forEach(key -> {
+                client.delete(key.getBytes(UTF_8)).join();
+                rows.remove(key);
+            });
+        }
+    }
+
+    private static String formatKey(int index) {
+        return (index % 5 == 0 ? "{tag}" : "key") + index;
+    }
+
+    private Path findFile(String prefix) throws IOException {
+        try (Stream<Path> paths = Files.walk(repository)) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(prefix))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static byte[] flipBit(byte[] bytes) {
+        byte[] flipped = bytes.clone();
+        flipped[bytes.length / 2] ^= 1;
+        return flipped;
+    }
+}

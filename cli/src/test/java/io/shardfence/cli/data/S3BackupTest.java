@@ -1,0 +1,76 @@
+package io.shardfence.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.S3Server;
+import io.shardfence.cli.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class S3BackupTest {
+    private static final LocalClusterOptions ONE_SERVER = new LocalClusterOptions(
+            1, 1, null, layout -> layout.setShardCount(2).setReplicaCount(1));
+
+    @RegisterExtension
+    final TestCluster source = new TestCluster(ONE_SERVER);
+
+    @RegisterExtension
+    final TestCluster target = new TestCluster(ONE_SERVER);
+
+    @TempDir
+    Path directory;
+
+    private final Map<String, String> environment = new TreeMap<>();
+
+    @Test
+    void encryptedBackupsArePrunedAndRestored() throws Exception {
+        Map<String, String> rows = TestRows.createRows(3_000);
+        TestRows.writeRows(source, rows);
+        environment.put(
+                "SHARDFENCE_KEY_FILE",
+                Files.writeString(directory.resolve("key"), "k".repeat(32)).toString());
+        try (S3Server server = new S3Server(directory.resolve("s3"))) {
+            environment.putAll(server.getEnvironment());
+            runProcess(source, 0, "backup");
+            runProcess(source, 0, "backup", "--full");
+            rows.put("later", "row");
+            TestRows.writeRows(source, Map.of("later", "row"));
+            assertThat(runProcess(source, 0, "backup")).contains("incremental", ": 1 change");
+            assertThat(runProcess(source, 0, "backup", "prune", "--keep", "1")).contains("deleted 2 backups");
+
+            runProcess(target, 0, "restore");
+            assertThat(TestRows.readRows(target)).isEqualTo(rows);
+
+            environment.put("AWS_SECRET_ACCESS_KEY", "wrong");
+            assertThat(runProcess(source, 1, "verify")).contains("cannot read s3://bucket/nightly/repository", "403");
+        }
+    }
+
+    /** Runs another JVM, because S3 is configured by environment variables. Returns its output. */
+    private String runProcess(TestCluster cluster, int expectedExitCode, String... arguments) throws Exception {
+        ProcessBuilder builder =
+                new ProcessBuilder(Cli.writeExecutable(directory.resolve("bin")).toString()).redirectErrorStream(true);
+        builder.command().addAll(List.of(arguments));
+        builder.command().addAll(List.of("--repository", "s3://bucket/nightly/"));
+        builder.environment().putAll(environment);
+        builder.environment()
+                .put(
+                        "SHARDFENCE_CLUSTER",
+                        cluster.getLocalCluster().getClusterFilePath().toString());
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+        return output;
+    }
+}

@@ -1,0 +1,121 @@
+package io.shardfence.api.backup;
+
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.TakeCut;
+import io.shardfence.routing.ClusterCut;
+import io.shardfence.routing.QueryResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** The rows that the shards' replicas have pinned for one backup. They keep them until this is closed, or its process dies. */
+public final class BackupCut implements AutoCloseable {
+    private static final Duration RETAIN_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
+    /** Between attempts, writes run for this many times as long as they may have paused. */
+    private static final int DELAY_PER_PAUSE = 4;
+
+    private final ShardfenceClient client;
+    private final String backupId;
+    private final Set<Integer> releasedShards = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private volatile List<ShardCut> shards;
+
+    /** {@code shards} is empty for a new backup, and otherwise what an earlier process has cut. */
+    public BackupCut(ShardfenceClient client, String backupId, List<ShardCut> shards) {
+        this.client = client;
+        this.backupId = backupId;
+        this.shards = shards;
+        var unused = timer.scheduleWithFixedDelay(
+                () -> sendToAll(CutAction.CUT_ACTION_RETAIN, QUERY_TIMEOUT),
+                RETAIN_INTERVAL.toSeconds(),
+                RETAIN_INTERVAL.toSeconds(),
+                TimeUnit.SECONDS);
+    }
+
+    /**
+     * Cuts every shard, and repeats that for up to {@code retryDuration} until the cuts are one instant. Returns whether
+     * they are. The caller holds an acknowledged stop, under which it has read {@code status}.
+     */
+    public boolean takeCut(StatusReply status, Duration maxPause, Duration retryDuration) throws InterruptedException {
+        long startNs = System.nanoTime();
+        TakeCut.Builder request = TakeCut.newBuilder().setBackupId(backupId).setMaxPauseMs((int) maxPause.toMillis());
+        for (int attempt = 1; ; attempt++) {
+            ClusterCut cut = Failures.awaitResult(
+                    client.takeCut(request.setAttempt(attempt).build(), status.getShardCount()), "cut the shards");
+            shards = cut.shards();
+            Failures.requireOk(cut.outcome());
+            if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {
+                List<String> problems =
+                        BackupChecks.findGapsAndOverlaps(new ChunkSpace(status.getChunkCount()), shards);
+                if (!problems.isEmpty()) {
+                    throw Failures.createRejected("chunks moved during the cut: " + problems.get(0));
+                }
+                return cut.oneInstant();
+            }
+            Thread.sleep(DELAY_PER_PAUSE * maxPause.toMillis());
+        }
+    }
+
+    public List<ShardCut> getShards() {
+        return shards;
+    }
+
+    public BackupQuery.Builder createQuery(ShardCut shard) {
+        return BackupQuery.newBuilder().setBackupId(backupId).setCutIndex(shard.getIndex());
+    }
+
+    /** Returns whether each of {@code cuts} is still pinned on some replica. */
+    public boolean isPinned(List<ShardCut> cuts) {
+        Set<Integer> pinnedShards = ConcurrentHashMap.newKeySet();
+        cuts.stream()
+                .flatMap(cut -> sendToReplicas(cut, CutAction.CUT_ACTION_RETAIN, QUERY_TIMEOUT).stream()
+                        .map(reply -> reply.thenAccept(result -> {
+                            if (result.reply().getBackup().getCut().getIndex() == cut.getIndex()) {
+                                pinnedShards.add(cut.getShard());
+                            }
+                        })))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return pinnedShards.size() == cuts.size();
+    }
+
+    /** Lets the replicas of one shard reclaim their space, without waiting for them. */
+    public void releaseShard(int shard) {
+        releasedShards.add(shard);
+        var unused = sendToReplicas(shards.get(shard), CutAction.CUT_ACTION_RELEASE, QUERY_TIMEOUT);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        releasedShards.clear();
+        sendToAll(CutAction.CUT_ACTION_RELEASE, RELEASE_TIMEOUT);
+    }
+
+    private void sendToAll(CutAction action, Duration timeout) {
+        shards.stream()
+                .filter(shard -> !releasedShards.contains(shard.getShard()))
+                .flatMap(shard -> sendToReplicas(shard, action, timeout).stream())
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private List<CompletableFuture<QueryResult>> sendToReplicas(ShardCut shard, CutAction action, Duration timeout) {
+        BackupQuery query = createQuery(shard).setAction(action).build();
+        return shard.getNodesList().stream()
+                .map(node -> client.sendBackupQuery(node, shard.getShard(), query, timeout))
+                .toList();
+    }
+}

@@ -1,0 +1,23 @@
+package io.shardfence.api.backup;
+
+import io.shardfence.api.data.ShardfenceClient;
+import java.io.IOException;
+
+/** A backup that {@link Restore} can load. */
+public interface RestoreSource {
+    /** Returns a name for the contents, which a copy of the backup shares. */
+    String getDigest();
+
+    /** Returns where the backup is, for the operator. */
+    String getLocation();
+
+    /** Writes every row. With {@code resuming}, the cluster may have some of them. */
+    void loadRows(ShardfenceClient loader, long restoreToken, boolean resuming)
+            throws IOException, InterruptedException;
+
+    /** Writes nothing, and fails as {@code rejected} unless the cluster has every row. */
+    void compareRows(ShardfenceClient client) throws IOException, InterruptedException;
+
+    /** Valid once the rows were loaded or compared. */
+    long getRowCount();
+}

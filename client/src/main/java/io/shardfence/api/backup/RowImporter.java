@@ -1,0 +1,58 @@
+package io.shardfence.api.backup;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.client.DataResult;
+import io.shardfence.protocol.wire.OperationKind;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes rows in any order into a live cluster, as ordinary writes. Rows of one key take effect in their order. */
+public final class RowImporter {
+    private static final int MAX_PENDING_BYTES = 4 << 20;
+    /** Charged for each row, which bounds the pending rows however small they are. */
+    private static final int ROW_OVERHEAD_BYTES = 1 << 10;
+
+    private final RetryingSender operations;
+    private final OperationKind kind;
+    private final Object2ObjectLinkedOpenHashMap<ByteString, PendingWrite> pendingWrites =
+            new Object2ObjectLinkedOpenHashMap<>();
+    private int pendingBytes;
+    private long skippedCount;
+
+    private record PendingWrite(int byteCount, CompletableFuture<DataResult> result) {}
+
+    private RowImporter(ShardfenceClient client, boolean overwrite) {
+        operations = new RetryingSender(client::execute, System::nanoTime);
+        kind = overwrite ? OperationKind.OPERATION_KIND_SET : OperationKind.OPERATION_KIND_SET_IF_ABSENT;
+    }
+
+    /** Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. */
+    public static long importRows(ShardfenceClient client, RowSource source, boolean overwrite)
+            throws IOException, InterruptedException {
+        RowImporter importer = new RowImporter(client, overwrite);
+        source.readRows(importer::writeRow);
+        while (!importer.pendingWrites.isEmpty()) {
+            importer.awaitOldestWrite();
+        }
+        return importer.skippedCount;
+    }
+
+    private void writeRow(ByteString key, ByteString value) throws InterruptedException {
+        while (pendingBytes > MAX_PENDING_BYTES || pendingWrites.containsKey(key)) {
+            awaitOldestWrite();
+        }
+        int byteCount = ROW_OVERHEAD_BYTES + key.size() + value.size();
+        pendingBytes += byteCount;
+        pendingWrites.put(key, new PendingWrite(byteCount, operations.sendOperation(kind, key, value)));
+    }
+
+    private void awaitOldestWrite() throws InterruptedException {
+        PendingWrite write = pendingWrites.removeFirst();
+        pendingBytes -= write.byteCount();
+        if (Failures.awaitDefiniteResult(write.result()).status() == DataResult.Status.NO_MATCH) {
+            skippedCount++;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.shardfence.api.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.protobuf.ByteString;
+import io.shardfence.api.backup.SnapshotReader.RowConsumer;
+import io.shardfence.httpapi.RowLineWriter;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.Row;
+import java.io.IOException;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the JSON Lines that {@link RowLineWriter} writes. */
+public final class RowLineReader {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(2 * Limits.MAX_VALUE_BYTES)
+                    .build())
+            .build();
+
+    private RowLineReader() {}
+
+    /** Throws an IllegalArgumentException that names the first invalid line. */
+    public static void readRows(Path path, RowConsumer consumer) throws IOException, InterruptedException {
+        try (JsonParser parser = JSON.createParser(Files.newInputStream(path))) {
+            for (Row row = readRow(path, parser); row != null; row = readRow(path, parser)) {
+                consumer.acceptRow(row.getKey(), row.getValue());
+            }
+        }
+    }
+
+    private static @Nullable Row readRow(Path path, JsonParser parser) throws IOException {
+        try {
+            return parser.nextToken() == null ? null : parseObject(parser);
+        } catch (JsonProcessingException | IllegalArgumentException e) {
+            String problem = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
+            throw new IllegalArgumentException(
+                    path + ", line " + parser.currentLocation().getLineNr() + ": " + problem, e);
+        }
+    }
+
+    private static Row parseObject(JsonParser parser) throws IOException {
+        requireValid(parser.currentToken() == JsonToken.START_OBJECT, "a row must be a JSON object");
+        List<ByteString> keys = new ArrayList<>();
+        List<ByteString> values = new ArrayList<>();
+        for (String field = parser.nextFieldName();
+                field != null && keys.size() + values.size() <= 2;
+                field = parser.nextFieldName()) {
+            switch (field) {
+                case RowLineWriter.KEY_FIELD, RowLineWriter.KEY_FIELD + RowLineWriter.BASE64_SUFFIX ->
+                    keys.add(parseBytes(parser, field, Limits.MAX_KEY_BYTES));
+                case RowLineWriter.VALUE_FIELD, RowLineWriter.VALUE_FIELD + RowLineWriter.BASE64_SUFFIX ->
+                    values.add(parseBytes(parser, field, Limits.MAX_VALUE_BYTES));
+                default -> throw new IllegalArgumentException("unknown field '" + field + "'");
+            }
+        }
+        requireValid(
+                keys.size() == 1 && values.size() == 1,
+                "a row needs one of key and key_base64, and one of value and value_base64");
+        return Row.newBuilder().setKey(keys.get(0)).setValue(values.get(0)).build();
+    }
+
+    private static ByteString parseBytes(JsonParser parser, String field, int maxBytes) throws IOException {
+        requireValid(parser.nextToken() == JsonToken.VALUE_STRING, field + " must be a string");
+        try {
+            ByteString bytes = field.endsWith(RowLineWriter.BASE64_SUFFIX)
+                    ? ByteString.copyFrom(Base64.getDecoder().decode(parser.getText()))
+                    : ByteString.copyFrom(UTF_8.newEncoder()
+                            .encode(CharBuffer.wrap(
+                                    parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength())));
+            if (bytes.size() > maxBytes) {
+                throw new IllegalArgumentException(
+                        field + " has " + bytes.size() + " bytes, but the limit is " + maxBytes);
+            }
+            return bytes;
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(field + " has an unpaired surrogate", e);
+        }
+    }
+
+    private static void requireValid(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+}

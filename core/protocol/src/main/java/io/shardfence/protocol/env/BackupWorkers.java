@@ -1,0 +1,38 @@
+package io.shardfence.protocol.env;
+
+import io.shardfence.protocol.wire.LoadSlice;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves rows between a server and a backup repository, on other threads. Calls and listeners run on the logic thread, and
+ * no listener runs within a call or after a cancellation.
+ */
+public interface BackupWorkers {
+    /** Continues from what any replica has uploaded of the same cut. */
+    Scheduler.Cancellable startUpload(
+            String backupId, RepositoryAccess repository, CutSource source, Consumer<WorkProgress> listener);
+
+    Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener);
+
+    /** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
+    record CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {}
+
+    interface CutReader {
+        /** Reads the keys that were deleted at {@code deleteVersion}, or rows if that is 0. One read runs at a time. */
+        void readPage(int deleteVersion, RowCursor from, Consumer<CutPage> onPage);
+    }
+
+    /** {@code rows} decodes on the thread that calls it. {@code next} is null after the last page. */
+    record CutPage(
+            Supplier<List<Row>> rows,
+            long scannedByteCount,
+            @Nullable RowCursor next) {}
+}

@@ -1,0 +1,75 @@
+package io.shardfence.shard;
+
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.BackupWorkers;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.BackupReply;
+import io.shardfence.protocol.wire.LoadSlice;
+import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.protocol.wire.UploadCut;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A server's access to backup repositories, and the slices of a restore that it loads. */
+final class BackupWork {
+    /** A load that nobody polls for this long is cancelled and forgotten. */
+    private static final long IDLE_TIMEOUT_MS = 30_000;
+
+    private static final int MAX_LOAD_COUNT = 2 * Limits.MAX_SHARD_COUNT;
+
+    private final Scheduler scheduler;
+    private final Map<LoadSlice, Load> loads = new LinkedHashMap<>();
+    private @Nullable BackupWorkers workers;
+
+    private static final class Load {
+        Scheduler.Cancellable work = () -> {};
+        Scheduler.Cancellable idleTimer = () -> {};
+        WorkProgress progress = WorkProgress.getDefaultInstance();
+    }
+
+    BackupWork(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    void setWorkers(BackupWorkers newWorkers) {
+        workers = newWorkers;
+    }
+
+    ShardQueryReply.Builder pollUpload(PinnedCut cut, UploadCut request) {
+        return workers == null
+                ? QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID)
+                : createReply(cut.pollUpload(workers, request));
+    }
+
+    /** Starts the load unless it has started. A failure is reported once, and the next call tries again. */
+    ShardQueryReply.Builder pollLoad(String backupId, LoadSlice slice) {
+        if (!loads.containsKey(slice)) {
+            if (workers == null || loads.size() == MAX_LOAD_COUNT) {
+                return QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID);
+            }
+            Load started = new Load();
+            started.work = workers.startLoad(backupId, slice, update -> started.progress = update);
+            loads.put(slice, started);
+        }
+        Load load = Objects.requireNonNull(loads.get(slice));
+        load.idleTimer.cancel();
+        if (load.progress.getFailure().isEmpty()) {
+            load.idleTimer = scheduler.schedule(IDLE_TIMEOUT_MS, () -> {
+                load.work.cancel();
+                loads.remove(slice);
+            });
+        } else {
+            loads.remove(slice);
+        }
+        return createReply(load.progress);
+    }
+
+    private static ShardQueryReply.Builder createReply(WorkProgress progress) {
+        return QueryHandler.createReply(ResultCode.RESULT_CODE_OK)
+                .setBackup(BackupReply.newBuilder().setProgress(progress));
+    }
+}

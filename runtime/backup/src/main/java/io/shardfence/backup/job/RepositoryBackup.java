@@ -1,0 +1,276 @@
+package io.shardfence.backup.job;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.BackupCut;
+import io.shardfence.api.backup.BackupEvents;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.FileCheck;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.BackupEvent;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.UploadCut;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Adds a backup to a repository. The servers upload; this process only drives them, and another can take over from it. */
+public final class RepositoryBackup {
+    /** Bounds the cost of reading a backup, and how long a pruned backup's files stay. */
+    private static final int MAX_LAYER_COUNT = 32;
+    /** A repository that hangs, such as a dead NFS server, gives no error. */
+    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final AdminClient admin;
+    private final ShardfenceClient client;
+    private final Repository repository;
+    private final Catalog catalog;
+    private final Duration timeout;
+    private final Consumer<String> notices;
+
+    /** Takes a cut that is one instant, under a hold. */
+    public interface CutTaker {
+        /** Returns the brief status under that hold. */
+        StatusReply takeCut(BackupCut cut) throws InterruptedException;
+    }
+
+    public RepositoryBackup(
+            AdminClient admin,
+            ShardfenceClient client,
+            Repository repository,
+            Duration timeout,
+            Consumer<String> notices) {
+        this.admin = admin;
+        this.client = client;
+        this.repository = repository;
+        this.catalog = new Catalog(repository);
+        this.timeout = timeout;
+        this.notices = notices;
+    }
+
+    /** Finishes or discards the backups of killed processes, and then takes a new one. */
+    public BackupManifest addBackup(boolean full, CutTaker taker) throws IOException, InterruptedException {
+        StatusReply status = admin.getBriefStatus();
+        if (!status.getClusterId().equals(repository.getClusterId())) {
+            throw Failures.createRejected(repository.getAccess().getLocation() + " holds the backups of cluster "
+                    + repository.getClusterId() + ", not of " + status.getClusterId() + "; choose another repository");
+        } else if (Restores.isUnfinished(status.getRestore())) {
+            throw Failures.createRejected(Restores.UNFINISHED_REASON);
+        }
+        for (PendingBackup pending : catalog.listPending()) {
+            resumeBackup(pending);
+        }
+        String id = catalog.createBackupId(status.getTimeUs());
+        try (BackupCut cut = new BackupCut(client, id, List.of())) {
+            PendingBackup.Builder pending = beginBackup(id, full);
+            StatusReply held = taker.takeCut(cut);
+            pending.addAllCuts(cut.getShards())
+                    .getManifestBuilder()
+                    .setTimeUs(held.getTimeUs())
+                    .setMapVersion(held.getMapVersion())
+                    .setChunkCount(held.getChunkCount())
+                    .setRowVersion(cut.getShards().stream()
+                            .mapToInt(ShardCut::getRowVersion)
+                            .min()
+                            .orElseThrow());
+            catalog.writePending(pending.build());
+            notices.accept("cut backup " + id + " and released the hold; the servers are uploading");
+            return finishBackup(pending.build(), cut);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            abandonBackup(id);
+            throw e;
+        }
+    }
+
+    private PendingBackup.Builder beginBackup(String id, boolean full) throws IOException, InterruptedException {
+        BackupManifest base =
+                (full ? Optional.<BackupManifest>empty() : findBase()).orElse(BackupManifest.getDefaultInstance());
+        PendingBackup.Builder pending = PendingBackup.newBuilder()
+                .setBaseRowVersion(base.getRowVersion())
+                .setManifest(base.toBuilder()
+                        .setBackupId(id)
+                        .setRepositoryId(repository.getAccess().getRepositoryId()));
+        catalog.writePending(pending.build());
+        if (base.getLayersCount() > 0
+                && catalog.findManifest(base.getBackupId()).isEmpty()) {
+            // A prune has deleted the base, perhaps without seeing that this backup needs it.
+            return beginBackup(id, full);
+        }
+        Failures.requireOk(BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_BEGIN, 0));
+        return pending;
+    }
+
+    private Optional<BackupManifest> findBase() throws IOException, InterruptedException {
+        if (catalog.listBackupIds().isEmpty()) {
+            return Optional.empty();
+        }
+        String reason;
+        try {
+            BackupManifest newest = catalog.readManifest(null);
+            if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
+                reason = "the last " + (MAX_LAYER_COUNT - 1) + " were incremental";
+            } else if (!BackupEvents.isFinished(admin, newest.getBackupId())) {
+                // Its row versions may belong to another cluster of the same name, or to a history that was rolled
+                // back.
+                reason = "the cluster has no record of backup " + newest.getBackupId();
+            } else {
+                FileCheck.checkLayers(repository, newest.getLayersList());
+                return Optional.of(newest);
+            }
+        } catch (AdminException e) {
+            if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_REJECTED) {
+                throw e;
+            }
+            reason = e.getOutcome().getReason();
+        }
+        notices.accept("taking a full backup, because " + reason);
+        return Optional.empty();
+    }
+
+    private void resumeBackup(PendingBackup pending) throws IOException, InterruptedException {
+        String id = pending.getManifest().getBackupId();
+        try (BackupCut cut = new BackupCut(client, id, pending.getCutsList())) {
+            if (pending.getCutsCount() == 0 || !cut.isPinned(listUnfinishedShards(pending))) {
+                throw Failures.createRetryable("the servers do not have its cut");
+            }
+            notices.accept("resuming the unfinished backup " + id);
+            finishBackup(pending, cut);
+        } catch (AdminException e) {
+            notices.accept("discarding the unfinished backup " + id + ": "
+                    + e.getOutcome().getReason());
+            abandonBackup(id);
+        }
+    }
+
+    private BackupManifest finishBackup(PendingBackup pending, BackupCut cut) throws IOException, InterruptedException {
+        String id = pending.getManifest().getBackupId();
+        uploadParts(pending, cut);
+        Outcome commit = BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_COMMIT, 0);
+        if (commit.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
+            throw Failures.createRetryable("another `shardfence backup` has discarded backup " + id);
+        }
+        Failures.requireOk(commit);
+        BackupManifest manifest = catalog.publishBackup(pending);
+        Failures.requireOk(BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_FINISH, manifest.getTimeUs()));
+        catalog.deletePending(id);
+        return manifest;
+    }
+
+    private List<ShardCut> listUnfinishedShards(PendingBackup pending) throws IOException, InterruptedException {
+        String id = pending.getManifest().getBackupId();
+        return ParallelTasks.runTasks(
+                        pending.getCutsList(),
+                        shard -> catalog.findPart(id, shard.getShard()).isPresent()
+                                ? Optional.<ShardCut>empty()
+                                : Optional.of(shard))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private void uploadParts(PendingBackup pending, BackupCut cut) throws IOException, InterruptedException {
+        UploadCut upload = UploadCut.newBuilder()
+                .setRepository(repository.getAccess())
+                .setBaseRowVersion(pending.getBaseRowVersion())
+                .build();
+        Topology topology = admin.getTopology();
+        Map<Integer, RemoteWork> uploads = new TreeMap<>();
+        for (ShardCut shard : listUnfinishedShards(pending)) {
+            uploads.put(
+                    shard.getShard(),
+                    new RemoteWork(
+                            client,
+                            topology,
+                            shard.getShard(),
+                            cut.createQuery(shard).setUpload(upload).build(),
+                            shard.getNodesList(),
+                            timeout));
+        }
+        long previousByteCount = 0;
+        long progressNs = System.nanoTime();
+        long noticeNs = progressNs;
+        while (!uploads.isEmpty()) {
+            long byteCount = pollUploads(pending.getManifest().getBackupId(), uploads, cut);
+            long nowNs = System.nanoTime();
+            progressNs = byteCount == previousByteCount ? progressNs : nowNs;
+            previousByteCount = byteCount;
+            if (nowNs - progressNs > STALL_TIMEOUT.toNanos()) {
+                throw Failures.createRetryable("the uploads of " + uploads.size() + " shards made no progress for "
+                        + STALL_TIMEOUT.toMinutes() + " minutes");
+            } else if (nowNs - noticeNs > NOTICE_INTERVAL.toNanos()) {
+                noticeNs = nowNs;
+                notices.accept(uploads.size() + " of " + pending.getCutsCount()
+                        + " shards are still uploading, and have scanned " + (byteCount >> 20) + " MiB");
+            }
+            Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
+        }
+    }
+
+    /** Removes the uploads that are complete, and returns the bytes that the others have scanned. */
+    private long pollUploads(String id, Map<Integer, RemoteWork> uploads, BackupCut cut) throws IOException {
+        long byteCount = 0;
+        for (Iterator<Map.Entry<Integer, RemoteWork>> iterator =
+                        uploads.entrySet().iterator();
+                iterator.hasNext(); ) {
+            Map.Entry<Integer, RemoteWork> upload = iterator.next();
+            try {
+                WorkProgress progress = upload.getValue().poll();
+                if (!progress.getComplete()) {
+                    byteCount += progress.getByteCount();
+                    continue;
+                }
+            } catch (AdminException e) {
+                // Another process that drives this backup may have seen the part complete, and released its cut.
+                if (catalog.findPart(id, upload.getKey()).isEmpty()) {
+                    throw Failures.createRetryable("no replica could upload shard " + upload.getKey() + ": "
+                            + e.getOutcome().getReason());
+                }
+            }
+            cut.releaseShard(upload.getKey());
+            iterator.remove();
+        }
+        return byteCount;
+    }
+
+    /** Deletes the backup's files only once the coordinator has decided that no process will publish them. */
+    private void abandonBackup(String id) {
+        // The interrupt that ended the backup must not also end its cleanup.
+        boolean interrupted = Thread.interrupted();
+        try {
+            Outcome outcome = BackupEvents.recordEvent(
+                    admin.withTimeout(CLEANUP_TIMEOUT), id, BackupEvent.BACKUP_EVENT_ABANDON, 0);
+            if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+                if (catalog.findManifest(id).isEmpty()) {
+                    catalog.deleteData(id);
+                }
+                catalog.deletePending(id);
+            }
+        } catch (IOException | AdminException e) {
+            notices.accept(
+                    "cannot delete the files of backup " + id + ", which the next backup will do: " + e.getMessage());
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.shardfence.backup.job;
+
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.RestoreSource;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.api.backup.RowLoader;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.FileCheck;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.LoadSlice;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A backup in a repository, of which every live server loads a share. */
+public final class RepositoryRestore implements RestoreSource {
+    /** More slices than threads let a fast server take work from a slow one. */
+    private static final int SLICES_PER_THREAD = 2;
+
+    private static final int MAX_SERVERS_PER_SLICE = 3;
+
+    private final AdminClient admin;
+    private final Repository repository;
+    private final BackupManifest manifest;
+    private final BackupReader reader;
+    private final Duration timeout;
+    private final RowCounter counter = new RowCounter();
+
+    /** Throws unless all files of the backup exist, so that the cluster is not fenced in vain. */
+    public RepositoryRestore(AdminClient admin, Repository repository, BackupManifest manifest, Duration timeout)
+            throws IOException, InterruptedException {
+        this.admin = admin;
+        this.repository = repository;
+        this.manifest = manifest;
+        this.timeout = timeout;
+        FileCheck.checkLayers(repository, manifest.getLayersList());
+        reader = new BackupReader(repository, manifest);
+    }
+
+    @Override
+    public String getDigest() {
+        return manifest.getBackupId();
+    }
+
+    @Override
+    public String getLocation() {
+        return repository.getAccess().getLocation() + " (backup " + manifest.getBackupId() + ")";
+    }
+
+    @Override
+    public long getRowCount() {
+        return counter.getRowCount();
+    }
+
+    public RowCounter getCounter() {
+        return counter;
+    }
+
+    @Override
+    public void compareRows(ShardfenceClient client) throws IOException, InterruptedException {
+        RowLoader.compareRows(client, comparer -> reader.readAllRows(counter.countBefore(comparer)));
+    }
+
+    @Override
+    public void loadRows(ShardfenceClient loader, long restoreToken, boolean resuming) throws InterruptedException {
+        Topology topology = admin.getTopology();
+        List<String> downNodes = admin.getStatus().getDownNodesList();
+        List<Integer> servers = topology.getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && !downNodes.contains(node.getName()))
+                .map(NodeInfo::getId)
+                .toList();
+        if (servers.isEmpty()) {
+            throw Failures.createRetryable("the coordinator hears no server");
+        }
+        int slotCount = servers.size() * ServerWorkers.THREAD_COUNT;
+        LoadSlice.Builder slice = LoadSlice.newBuilder()
+                .setRepository(repository.getAccess())
+                .setRestoreToken(restoreToken)
+                .setSlicesPerPart(reader.getSlicesPerPart(slotCount * SLICES_PER_THREAD));
+        int sliceCount = slice.getSlicesPerPart() * reader.getPartCount();
+        Map<Integer, RemoteWork> loadsBySlot = new HashMap<>();
+        for (int startedCount = 0; startedCount < sliceCount || !loadsBySlot.isEmpty(); ) {
+            for (int slot = 0; slot < slotCount; slot++) {
+                if (startedCount < sliceCount && !loadsBySlot.containsKey(slot)) {
+                    BackupQuery query = BackupQuery.newBuilder()
+                            .setBackupId(manifest.getBackupId())
+                            .setLoad(slice.setSliceIndex(startedCount++))
+                            .build();
+                    loadsBySlot.put(
+                            slot, new RemoteWork(loader, topology, 0, query, listCandidates(servers, slot), timeout));
+                }
+            }
+            loadsBySlot.values().removeIf(this::pollLoad);
+            Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
+        }
+    }
+
+    /** Returns whether the load is complete. */
+    private boolean pollLoad(RemoteWork load) {
+        WorkProgress progress = load.poll();
+        if (progress.getComplete()) {
+            counter.addRows(progress.getRowCount(), progress.getByteCount());
+        }
+        return progress.getComplete();
+    }
+
+    private static List<Integer> listCandidates(List<Integer> servers, int slot) {
+        return IntStream.range(slot, slot + Math.min(MAX_SERVERS_PER_SLICE, servers.size()))
+                .mapToObj(index -> servers.get(index % servers.size()))
+                .toList();
+    }
+}

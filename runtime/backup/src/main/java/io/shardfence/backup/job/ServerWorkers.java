@@ -1,0 +1,127 @@
+package io.shardfence.backup.job;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.RowCounter;
+import io.shardfence.api.backup.RowLoader;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.repository.BackupReader;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.PartWriter;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.protocol.env.BackupWorkers;
+import io.shardfence.protocol.env.BackupWorkers.CutSource;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.LoadSlice;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.WorkProgress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a server's uploads and loads on a few threads. No failure of theirs ends the server. */
+public final class ServerWorkers implements BackupWorkers {
+    static final int THREAD_COUNT = 2;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ServerWorkers.class);
+    /** Each thread holds one file in memory. */
+    private static final int MAX_FILE_BYTES = 32 << 20;
+
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClusterFile clusterFile;
+    private final Executor logicExecutor;
+
+    @SuppressWarnings("ThreadPriorityCheck") // Compression must not delay the logic thread on a busy core.
+    private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT, task -> {
+        Thread thread = new Thread(task, "shardfence-backup");
+        thread.setDaemon(true);
+        thread.setPriority(Thread.MIN_PRIORITY);
+        return thread;
+    });
+
+    private interface Work {
+        WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)
+                throws IOException, InterruptedException;
+    }
+
+    public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor) {
+        this.clusterFile = clusterFile;
+        this.logicExecutor = logicExecutor;
+    }
+
+    @Override
+    public Scheduler.Cancellable startUpload(
+            String backupId, RepositoryAccess access, CutSource source, Consumer<WorkProgress> listener) {
+        CutSource forwarding = new CutSource(
+                source.cut(),
+                source.incremental(),
+                source.deleteVersions(),
+                (deleteVersion, from, onPage) ->
+                        logicExecutor.execute(() -> source.reader().readPage(deleteVersion, from, onPage)));
+        return startWork(access, listener, (repository, reporter) -> {
+            new PartWriter(repository, backupId, forwarding, MAX_FILE_BYTES).writePart(reporter);
+            return WorkProgress.newBuilder();
+        });
+    }
+
+    @Override
+    public Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener) {
+        return startWork(slice.getRepository(), listener, (repository, reporter) -> {
+            BackupReader reader = new BackupReader(repository, new Catalog(repository).readManifest(backupId));
+            RowCounter counter = new RowCounter();
+            try (ShardfenceClient client =
+                    ShardfenceClient.connectForRestore(clusterFile, WRITE_TIMEOUT, slice.getRestoreToken())) {
+                RowLoader.replaceRows(
+                        client,
+                        loader -> reader.readSlice(
+                                slice.getSliceIndex(), slice.getSlicesPerPart(), counter.countBefore(loader)));
+            }
+            return WorkProgress.newBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
+        });
+    }
+
+    private Scheduler.Cancellable startWork(RepositoryAccess access, Consumer<WorkProgress> listener, Work work) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        Consumer<WorkProgress.Builder> reporter = progress -> logicExecutor.execute(() -> {
+            if (!cancelled.get()) {
+                if (!progress.getFailure().isEmpty()) {
+                    LOG.warn("work on a backup failed: {}", progress.getFailure());
+                }
+                listener.accept(progress.build());
+            }
+        });
+        Future<?> future = threads.submit(() -> reporter.accept(runWork(access, work, reporter)));
+        return () -> {
+            cancelled.set(true);
+            // An interrupt closes the thread's file, which waits for the repository.
+            var unused = CompletableFuture.runAsync(() -> future.cancel(true));
+        };
+    }
+
+    private static WorkProgress.Builder runWork(
+            RepositoryAccess access, Work work, Consumer<WorkProgress.Builder> reporter) {
+        boolean opened = false;
+        try (Repository repository = Repository.open(access)) {
+            opened = true;
+            return work.run(repository, reporter).setComplete(true);
+        } catch (AdminException e) {
+            return WorkProgress.newBuilder()
+                    .setFailure(e.getOutcome().getReason()
+                            + (opened ? "" : "; every server must see the same repository at that location"))
+                    .setRejected(opened && e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED);
+        } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
+            return WorkProgress.newBuilder()
+                    .setFailure(e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.shardfence.backup.repository;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.zstd.ZstdCompressor;
+import io.airlift.compress.zstd.ZstdDecompressor;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.zip.CRC32C;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Compresses, encrypts and checksums one message, and binds it to its file and offset. See docs/formats.md. */
+final class BlobCodec {
+    static final byte VERSION = 1;
+
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BYTES = 16;
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final ThreadLocal<ZstdDecompressor> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressor::new);
+
+    private final ByteString key;
+
+    /** An empty {@code key} means no encryption. */
+    BlobCodec(ByteString key) {
+        this.key = key;
+    }
+
+    static ByteString deriveKey(ByteString parentKey, String purpose) {
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(parentKey.toByteArray(), mac.getAlgorithm()));
+            return ByteString.copyFrom(mac.doFinal(purpose.getBytes(UTF_8)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks HMAC-SHA256", e);
+        }
+    }
+
+    ByteString encodeBlob(byte[] message, String file, long offset) {
+        ZstdCompressor compressor = new ZstdCompressor();
+        int start = getPayloadOffset();
+        int maxLength = compressor.maxCompressedLength(message.length);
+        byte[] blob = new byte[start + maxLength + TAG_BYTES + Integer.BYTES];
+        ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(message.length);
+        int length = compressor.compress(message, 0, message.length, blob, start, maxLength);
+        if (!key.isEmpty()) {
+            byte[] nonce = new byte[NONCE_BYTES];
+            RANDOM.nextBytes(nonce);
+            buffer.put(nonce);
+            try {
+                length =
+                        createCipher(Cipher.ENCRYPT_MODE, blob, file, offset).doFinal(blob, start, length, blob, start);
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException("the JDK lacks AES-256-GCM", e);
+            }
+        }
+        buffer.position(start + length).putInt(computeChecksum(blob, start + length, file));
+        return ByteString.copyFrom(buffer.flip());
+    }
+
+    /** Overwrites {@code blob}, and throws an exception that names {@code file} unless the blob is intact. */
+    byte[] decodeBlob(byte[] blob, String file, long offset) {
+        int start = getPayloadOffset();
+        int end = blob.length - Integer.BYTES;
+        if (end < start || ByteBuffer.wrap(blob).getInt(end) != computeChecksum(blob, end, file)) {
+            throw Repository.createDamage(
+                    file,
+                    "is corrupt or from another backup: the checksum of the block at byte " + offset
+                            + " does not match");
+        } else if (blob[0] != VERSION) {
+            throw Repository.createDamage(file, "has format version " + blob[0] + ", but this build reads " + VERSION);
+        }
+        try {
+            int length = key.isEmpty()
+                    ? end - start
+                    : createCipher(Cipher.DECRYPT_MODE, blob, file, offset)
+                            .doFinal(blob, start, end - start, blob, start);
+            byte[] message = new byte[ByteBuffer.wrap(blob).getInt(1)];
+            DECOMPRESSORS.get().decompress(blob, start, length, message, 0, message.length);
+            return message;
+        } catch (GeneralSecurityException | MalformedInputException e) {
+            throw Repository.createDamage(file, "is corrupt in the block at byte " + offset + ": " + e.getMessage());
+        }
+    }
+
+    private int getPayloadOffset() {
+        return HEADER_BYTES + (key.isEmpty() ? 0 : NONCE_BYTES);
+    }
+
+    /** Each file has its own key, which keeps the number of random nonces under one key small. */
+    private Cipher createCipher(int mode, byte[] blob, String file, long offset) throws GeneralSecurityException {
+        Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        cipher.init(
+                mode,
+                new SecretKeySpec(deriveKey(key, "file " + file).toByteArray(), "AES"),
+                new GCMParameterSpec(TAG_BYTES * Byte.SIZE, blob, HEADER_BYTES, NONCE_BYTES));
+        cipher.updateAAD(ByteBuffer.allocate(HEADER_BYTES + Long.BYTES)
+                .put(blob, 0, HEADER_BYTES)
+                .putLong(offset)
+                .array());
+        return cipher;
+    }
+
+    private static int computeChecksum(byte[] blob, int length, String file) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(file.getBytes(UTF_8));
+        checksum.update(blob, 0, length);
+        return (int) checksum.getValue();
+    }
+}

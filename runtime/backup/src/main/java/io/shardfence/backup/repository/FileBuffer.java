@@ -1,0 +1,53 @@
+package io.shardfence.backup.repository;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.shardfence.protocol.wire.BlobReference;
+import java.util.HexFormat;
+import java.util.UUID;
+import net.openhft.hashing.LongHashFunction;
+
+/** The blobs of a file that has yet to be written. */
+final class FileBuffer {
+    private final String name;
+    private final BlobCodec codec;
+    private ByteString contents = ByteString.EMPTY;
+
+    FileBuffer(String name, BlobCodec codec) {
+        this.name = name;
+        this.codec = codec;
+    }
+
+    static long computeHash(byte[] message) {
+        return LongHashFunction.xx().hashBytes(message);
+    }
+
+    /** Returns a name that no other writer uses, so that a file which others refer to is never replaced. */
+    static String createUniqueName(String prefix) {
+        return prefix + "-" + HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
+    }
+
+    /** Returns the size of the file whose last blob is {@code reference}. */
+    static long getFileSize(BlobReference reference) {
+        return reference.getOffset() + reference.getLength();
+    }
+
+    String getName() {
+        return name;
+    }
+
+    ByteString getContents() {
+        return contents;
+    }
+
+    BlobReference appendBlob(MessageLite message) {
+        byte[] bytes = message.toByteArray();
+        BlobReference.Builder reference = BlobReference.newBuilder()
+                .setFile(name)
+                .setOffset(contents.size())
+                .setHash(computeHash(bytes));
+        ByteString blob = codec.encodeBlob(bytes, name, contents.size());
+        contents = contents.concat(blob);
+        return reference.setLength(blob.size()).build();
+    }
+}

@@ -1,0 +1,164 @@
+package io.shardfence.backup.repository;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.backup.store.ObjectStore;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.wire.BlobReference;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.RepositoryHeader;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the messages in a backup repository. Damage is an {@link AdminException} that names the file. */
+public final class Repository implements AutoCloseable {
+    private static final String HEADER_FILE = "repository";
+    private static final int MAX_RECORD_BYTES = 1 << 30;
+    private static final BlobCodec HEADER_CODEC = new BlobCodec(ByteString.EMPTY);
+
+    final ObjectStore store;
+    private final RepositoryAccess access;
+    private final RepositoryHeader header;
+    private final BlobCodec codec;
+
+    private Repository(ObjectStore store, RepositoryAccess access, RepositoryHeader header) {
+        this.store = store;
+        this.access = access;
+        this.header = header;
+        codec = new BlobCodec(access.getKey());
+    }
+
+    /** {@code access} has the user's key and no repository id, or else is the result of {@link #getAccess}. */
+    public static Repository open(RepositoryAccess access) throws IOException {
+        return openOrCreate(access, null);
+    }
+
+    /** As {@link #open}, but creates a missing repository for {@code clusterId}, unless that is null. */
+    public static Repository openOrCreate(RepositoryAccess access, @Nullable String clusterId) throws IOException {
+        ObjectStore store = ObjectStore.open(access);
+        try {
+            if (clusterId != null) {
+                createIfAbsent(store, access, clusterId);
+            }
+            byte[] blob = store.readRange(HEADER_FILE, 0, MAX_RECORD_BYTES);
+            if (blob == null) {
+                throw Failures.createRejected(access.getLocation() + " is not a backup repository: its file '"
+                        + HEADER_FILE + "' is missing");
+            }
+            RepositoryHeader header =
+                    Protos.parse(RepositoryHeader.parser(), HEADER_CODEC.decodeBlob(blob, HEADER_FILE, 0));
+            return new Repository(store, checkAccess(access, header), header);
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    /** Returns what a server needs to open this very repository. */
+    public RepositoryAccess getAccess() {
+        return access;
+    }
+
+    public String getClusterId() {
+        return header.getClusterId();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    static AdminException createDamage(String file, String problem) {
+        return Failures.createRejected("backup file " + file + " " + problem);
+    }
+
+    /** Writes a file that holds only {@code message}. */
+    BlobReference writeRecord(String file, MessageLite message) throws IOException {
+        FileBuffer buffer = new FileBuffer(file, codec);
+        BlobReference reference = buffer.appendBlob(message);
+        writeFile(buffer);
+        return reference;
+    }
+
+    <T> Optional<T> findRecord(String file, Parser<T> parser) throws IOException {
+        return Optional.ofNullable(store.readRange(file, 0, MAX_RECORD_BYTES))
+                .map(blob -> Protos.parse(parser, codec.decodeBlob(blob, file, 0)));
+    }
+
+    FileBuffer createFileBuffer(String file) {
+        return new FileBuffer(file, codec);
+    }
+
+    void writeFile(FileBuffer buffer) throws IOException {
+        store.writeFile(buffer.getName(), buffer.getContents());
+    }
+
+    <T> T readBlob(BlobReference reference, Parser<T> parser) throws IOException {
+        String file = reference.getFile();
+        byte[] blob = store.readRange(file, reference.getOffset(), reference.getLength());
+        if (blob == null || blob.length < reference.getLength()) {
+            throw createDamage(file, blob == null ? "is missing" : "is truncated");
+        }
+        byte[] message = codec.decodeBlob(blob, file, reference.getOffset());
+        if (FileBuffer.computeHash(message) != reference.getHash()) {
+            throw createDamage(
+                    file,
+                    "is corrupt: the block at byte " + reference.getOffset() + " differs from what the server read");
+        }
+        return Protos.parseAliased(parser, UnsafeByteOperations.unsafeWrap(message));
+    }
+
+    private static void createIfAbsent(ObjectStore store, RepositoryAccess access, String clusterId)
+            throws IOException {
+        store.createRoot();
+        // A new header would hide that the old one was lost.
+        if (store.readRange(HEADER_FILE, 0, 1) == null
+                && store.listChildren(Catalog.MANIFEST_DIRECTORY).isEmpty()) {
+            String id = UUID.randomUUID().toString();
+            RepositoryHeader header = RepositoryHeader.newBuilder()
+                    .setRepositoryId(id)
+                    .setClusterId(clusterId)
+                    .setKeyCheck(computeKeyCheck(bindAccess(access, id)))
+                    .build();
+            store.writeFile(HEADER_FILE, HEADER_CODEC.encodeBlob(header.toByteArray(), HEADER_FILE, 0));
+        }
+    }
+
+    private static RepositoryAccess checkAccess(RepositoryAccess given, RepositoryHeader header) {
+        RepositoryAccess access =
+                given.getRepositoryId().isEmpty() ? bindAccess(given, header.getRepositoryId()) : given;
+        if (!access.getRepositoryId().equals(header.getRepositoryId())) {
+            throw Failures.createRejected(access.getLocation() + " is repository " + header.getRepositoryId() + ", not "
+                    + access.getRepositoryId());
+        } else if (!computeKeyCheck(access).equals(header.getKeyCheck())) {
+            String problem = access.getKey().isEmpty()
+                    ? " is encrypted; give its key with --key-file"
+                    : " is encrypted with another key";
+            throw new IllegalArgumentException(access.getLocation()
+                    + (header.getKeyCheck().isEmpty()
+                            ? " is not encrypted; omit --key-file, or choose a new repository"
+                            : problem));
+        }
+        return access;
+    }
+
+    private static RepositoryAccess bindAccess(RepositoryAccess access, String id) {
+        return access.toBuilder()
+                .setRepositoryId(id)
+                .setKey(
+                        access.getKey().isEmpty()
+                                ? ByteString.EMPTY
+                                : BlobCodec.deriveKey(access.getKey(), "repository " + id))
+                .build();
+    }
+
+    private static ByteString computeKeyCheck(RepositoryAccess access) {
+        return access.getKey().isEmpty() ? ByteString.EMPTY : BlobCodec.deriveKey(access.getKey(), "check");
+    }
+}

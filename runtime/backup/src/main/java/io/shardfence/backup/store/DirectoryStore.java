@@ -1,0 +1,170 @@
+package io.shardfence.backup.store;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.config.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A directory that all servers share. What it creates gets the permissions of the root, whatever the umask. */
+final class DirectoryStore implements ObjectStore {
+    private static final String MODE_ATTRIBUTE = "unix:mode";
+    private static final int DIRECTORY_MODE_MASK = 02777;
+    private static final int FILE_MODE_MASK = 0666;
+    private static final String TEMPORARY_PREFIX = ".";
+
+    private final Path root;
+
+    DirectoryStore(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public void createRoot() throws IOException {
+        if (!Files.exists(root)) {
+            DurableFiles.createDirectories(root);
+            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+        } else if (!Files.isDirectory(root)) {
+            throw new IllegalArgumentException(root + " is not a directory");
+        }
+    }
+
+    @Override
+    public void writeFile(String name, ByteString contents) throws IOException {
+        Path path = resolveName(name);
+        Path directory = Objects.requireNonNull(path.getParent());
+        createDirectory(directory);
+        Path temporaryPath = Files.createTempFile(directory, TEMPORARY_PREFIX, ".tmp");
+        try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.WRITE)) {
+            copyRootMode(temporaryPath, FILE_MODE_MASK);
+            contents.writeTo(Channels.newOutputStream(channel));
+            channel.force(true);
+            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            Files.deleteIfExists(temporaryPath);
+            throw new IOException("cannot write " + path + ": " + e, e);
+        }
+        DurableFiles.syncDirectory(directory);
+    }
+
+    @Override
+    public byte @Nullable [] readRange(String name, long offset, int maxBytes) throws IOException {
+        Path path = resolveName(name);
+        try (FileChannel channel = FileChannel.open(path)) {
+            ByteBuffer bytes = ByteBuffer.allocate((int) Math.max(0, Math.min(maxBytes, channel.size() - offset)));
+            while (bytes.hasRemaining()) {
+                if (channel.read(bytes, offset + bytes.position()) < 0) {
+                    throw new IOException(path + " shrank while it was read");
+                }
+            }
+            return bytes.array();
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    @Override
+    public NavigableMap<String, Long> listFiles(String directory) throws IOException {
+        NavigableMap<String, Long> sizes = new TreeMap<>();
+        for (String child : listChildren(directory)) {
+            String name = directory + "/" + child;
+            if (Files.isDirectory(resolveName(name))) {
+                sizes.putAll(listFiles(name));
+            } else {
+                sizes.put(name, resolveName(name).toFile().length());
+            }
+        }
+        return sizes;
+    }
+
+    @Override
+    public List<String> listChildren(String directory) throws IOException {
+        return listPaths(resolveName(directory)).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(name -> !name.startsWith(TEMPORARY_PREFIX))
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Path path = resolveName(name);
+        if (Files.deleteIfExists(path)) {
+            DurableFiles.syncDirectory(Objects.requireNonNull(path.getParent()));
+        }
+    }
+
+    @Override
+    public void deleteDirectory(String directory) throws IOException {
+        deleteTree(resolveName(directory));
+    }
+
+    @Override
+    public void close() {}
+
+    private static void deleteTree(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (Path child : listPaths(path)) {
+                deleteTree(child);
+            }
+        }
+        try {
+            Files.deleteIfExists(path);
+        } catch (DirectoryNotEmptyException e) {
+            // A cancelled upload has written its last file, which the next prune deletes.
+        }
+    }
+
+    private static List<Path> listPaths(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
+    }
+
+    private void createDirectory(Path directory) throws IOException {
+        if (directory.equals(root) || Files.isDirectory(directory)) {
+            return;
+        }
+        Path parent = Objects.requireNonNull(directory.getParent());
+        createDirectory(parent);
+        try {
+            copyRootMode(Files.createDirectory(directory), DIRECTORY_MODE_MASK);
+        } catch (FileAlreadyExistsException e) {
+            // Another server has just created it.
+        }
+        DurableFiles.syncDirectory(parent);
+    }
+
+    private void copyRootMode(Path path, int mask) throws IOException {
+        int mode = (int) Files.getAttribute(root, MODE_ATTRIBUTE) & mask;
+        if (((int) Files.getAttribute(path, MODE_ATTRIBUTE) & mask) != mode) {
+            Files.setAttribute(path, MODE_ATTRIBUTE, mode);
+        }
+    }
+
+    private Path resolveName(String name) throws IOException {
+        Path path = root.resolve(name).normalize();
+        if (!path.startsWith(root)) {
+            throw new IOException("file name " + name + " leads out of " + root);
+        }
+        return path;
+    }
+}

@@ -1,0 +1,42 @@
+package io.shardfence.backup.store;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** Named files that appear whole and durable, or not at all. Names are relative, with slashes. Thread-safe. */
+public interface ObjectStore extends AutoCloseable {
+    String S3_SCHEME = "s3://";
+
+    static ObjectStore open(RepositoryAccess access) {
+        return access.getLocation().startsWith(S3_SCHEME)
+                ? new S3Store(access)
+                : new DirectoryStore(Path.of(access.getLocation()));
+    }
+
+    /** Creates the directory or the bucket, unless it exists. */
+    void createRoot() throws IOException;
+
+    /** Creates or replaces the file {@code name}. */
+    void writeFile(String name, ByteString contents) throws IOException;
+
+    /** Returns null if there is no such file, and fewer than {@code maxBytes} only at its end. */
+    byte @Nullable [] readRange(String name, long offset, int maxBytes) throws IOException;
+
+    /** Returns the files at any depth below {@code directory}, with their sizes. */
+    NavigableMap<String, Long> listFiles(String directory) throws IOException;
+
+    /** Returns the last components of the names directly in {@code directory}, ascending. */
+    List<String> listChildren(String directory) throws IOException;
+
+    void deleteFile(String name) throws IOException;
+
+    void deleteDirectory(String directory) throws IOException;
+
+    @Override
+    void close();
+}

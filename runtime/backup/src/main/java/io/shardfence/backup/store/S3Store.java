@@ -1,0 +1,187 @@
+package io.shardfence.backup.store;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** The objects under one prefix of a bucket. */
+final class S3Store implements ObjectStore {
+    private static final int MAX_ATTEMPT_COUNT = 6;
+    private static final int NOT_FOUND = 404;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    S3Store(RepositoryAccess access) {
+        String[] components =
+                (access.getLocation() + "/").substring(S3_SCHEME.length()).split("/", 2);
+        bucket = components[0];
+        prefix = components[1];
+        S3ClientBuilder builder = S3Client.builder()
+                .region(Region.of(access.getS3Region()))
+                // Many S3 servers refuse the SDK's trailing checksums, and all check Content-MD5.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .addPlugin(LegacyMd5Plugin.create())
+                .overrideConfiguration(
+                        overrides -> overrides.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .build()));
+        if (!access.getS3Endpoint().isEmpty()) {
+            builder.endpointOverride(URI.create(access.getS3Endpoint())).forcePathStyle(true);
+        }
+        if (!access.getS3AccessKeyId().isEmpty()) {
+            builder.credentialsProvider(StaticCredentialsProvider.create(
+                    access.getS3SessionToken().isEmpty()
+                            ? AwsBasicCredentials.create(access.getS3AccessKeyId(), access.getS3SecretAccessKey())
+                            : AwsSessionCredentials.create(
+                                    access.getS3AccessKeyId(),
+                                    access.getS3SecretAccessKey(),
+                                    access.getS3SessionToken())));
+        }
+        client = builder.build();
+    }
+
+    @Override
+    public void createRoot() throws IOException {
+        try {
+            try {
+                client.listObjectsV2(
+                        request -> request.bucket(bucket).prefix(prefix).maxKeys(1));
+            } catch (NoSuchBucketException e) {
+                client.createBucket(request -> request.bucket(bucket));
+            }
+        } catch (SdkException e) {
+            throw createFailure("create", "", e);
+        }
+    }
+
+    @Override
+    public void writeFile(String name, ByteString contents) throws IOException {
+        try {
+            String md5 = Md5Utils.md5AsBase64(contents.newInput());
+            client.putObject(
+                    request -> request.bucket(bucket).key(prefix + name).contentMD5(md5),
+                    RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream"));
+        } catch (SdkException e) {
+            throw createFailure("write", name, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readRange(String name, long offset, int maxBytes) throws IOException {
+        try {
+            return client.getObjectAsBytes(request -> request.bucket(bucket)
+                            .key(prefix + name)
+                            .range("bytes=" + offset + "-" + (offset + maxBytes - 1)))
+                    .asByteArrayUnsafe();
+        } catch (SdkException e) {
+            return switch (e instanceof S3Exception refusal ? refusal.statusCode() : 0) {
+                case NOT_FOUND -> null;
+                case RANGE_NOT_SATISFIABLE -> new byte[0];
+                default -> throw createFailure("read", name, e);
+            };
+        }
+    }
+
+    @Override
+    public NavigableMap<String, Long> listFiles(String directory) throws IOException {
+        NavigableMap<String, Long> sizes = new TreeMap<>();
+        try {
+            listPages(directory, null)
+                    .forEach(page -> page.contents()
+                            .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size())));
+        } catch (SdkException e) {
+            throw createFailure("list", directory, e);
+        }
+        return sizes;
+    }
+
+    @Override
+    public List<String> listChildren(String directory) throws IOException {
+        List<String> keys = new ArrayList<>();
+        try {
+            for (ListObjectsV2Response page : listPages(directory, "/")) {
+                page.contents().forEach(object -> keys.add(object.key()));
+                page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
+            }
+        } catch (SdkException e) {
+            throw createFailure("list", directory, e);
+        }
+        return keys.stream()
+                .map(key -> key.substring(prefix.length() + directory.length()).replace("/", ""))
+                .filter(name -> !name.isEmpty())
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        try {
+            client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
+        } catch (SdkException e) {
+            throw createFailure("delete", name, e);
+        }
+    }
+
+    @Override
+    public void deleteDirectory(String directory) throws IOException {
+        try {
+            for (ListObjectsV2Response page : listPages(directory, null)) {
+                List<ObjectIdentifier> objects = page.contents().stream()
+                        .map(object ->
+                                ObjectIdentifier.builder().key(object.key()).build())
+                        .toList();
+                List<S3Error> errors = objects.isEmpty()
+                        ? List.of()
+                        : client.deleteObjects(
+                                        request -> request.bucket(bucket).delete(delete -> delete.objects(objects)))
+                                .errors();
+                if (!errors.isEmpty()) {
+                    throw new IOException("cannot delete from bucket " + bucket + ": " + errors.get(0));
+                }
+            }
+        } catch (SdkException e) {
+            throw createFailure("delete", directory, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private Iterable<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter) {
+        return client.listObjectsV2Paginator(request ->
+                request.bucket(bucket).prefix(prefix + directory + "/").delimiter(delimiter));
+    }
+
+    private IOException createFailure(String action, String name, SdkException cause) {
+        return new IOException(
+                "cannot " + action + " " + S3_SCHEME + bucket + "/" + prefix + name + ": " + cause.getMessage(), cause);
+    }
+}
