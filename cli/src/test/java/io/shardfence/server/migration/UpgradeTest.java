@@ -1,5 +1,9 @@
 package io.shardfence.server.migration;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardfence.api.admin.AdminClient;
+import java.io.File;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs this version's processes on the files of release 0.2.0. */
+/** Runs this version's processes on the files of earlier releases. */
 class UpgradeTest {
     @TempDir
     Path directory;
@@ -51,6 +55,34 @@ class UpgradeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterKilledBetweenTableFilesKeepsEveryRowOnEveryReplica(boolean losesUnappliedFile) throws IOException {
+        ClusterFile file = ReleasedCluster.extractFiles("format-3-moves.zip", directory);
+        assertThat(listTableFiles("server-3")).hasSize(2);
+        if (losesUnappliedFile) {
+            Files.delete(listTableFiles("server-3")[0].toPath());
+        }
+        LocalCluster cluster = LocalCluster.startCluster(directory, LocalClusterOptions.DEFAULT);
+        try (AdminClient admin = AdminClient.connect(file.path())) {
+            runCli("job", "throttle", "unfinished", "--rate", "unlimited");
+            waitUntil("the reshard commits", () -> runCli("jobs", "unfinished").contains("unfinished: committed"));
+            checkRows(file.path(), "rows.tsv");
+            runCli("scrub", "start");
+            waitUntil("the replicas are compared", () -> admin.getStatus().getScrub().getPendingShardCount() == 0);
+            runCli("node", "can-restart", "server-1", "--wait");
+
+            for (String server : List.of("server-1", "server-2", "server-3")) {
+                waitUntil(server + " has deleted its table files", () -> listTableFiles(server).length == 0);
+                assertThat(Files.readString(cluster.getNode(server).logFile()).contains("rebuilds group"))
+                        .as("%s took a snapshot", server)
+                        .isEqualTo(losesUnappliedFile && server.equals("server-3"));
+            }
+        } finally {
+            cluster.killNodes();
+        }
+    }
+
     @Nested
     class Backups {
         @RegisterExtension
@@ -62,6 +94,10 @@ class UpgradeTest {
             cluster.runCli("restore", directory.resolve("backup").toString()).expectExitCode(0);
             checkRows(cluster.getLocalCluster().getClusterFilePath(), "backup-rows.tsv");
         }
+    }
+
+    private File[] listTableFiles(String server) {
+        return directory.resolve("data/" + server + "/state/tables").toFile().listFiles();
     }
 
     private String runCli(String... arguments) {

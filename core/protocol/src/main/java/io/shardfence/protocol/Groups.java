@@ -1,10 +1,19 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.RebuildWait;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.MemberHealth;
 /** Raft group ids. A shard's group id is its shard number. */
 public final class Groups {
     public static final int COORDINATOR = Limits.MAX_SHARD_COUNT;
 
     private Groups() {}
+
+    /** Returns whether {@code member} is being rebuilt, and has the disk space to finish. */
+    public static boolean isRebuildAdvancing(MemberHealth member) {
+        return member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
+                && member.getRebuild().getWait() != RebuildWait.REBUILD_WAIT_DISK_SPACE;
+    }
 
     public static String formatName(int group) {
         return group == COORDINATOR ? "coordinator" : "shard " + group;

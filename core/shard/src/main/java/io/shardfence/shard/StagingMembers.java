@@ -1,7 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.MemberHealth;
-import io.shardfence.protocol.wire.RebuildWait;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.raft.Replica;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class StagingMembers {
             case REPLICA_STATE_USABLE, REPLICA_STATE_LAGGING -> false;
             case REPLICA_STATE_DISK_FULL -> !member.getVoter();
             case REPLICA_STATE_RECEIVING_SNAPSHOT ->
-                member.getRebuild().getWait() == RebuildWait.REBUILD_WAIT_DISK_SPACE;
+                !Groups.isRebuildAdvancing(member);
             default -> true;
         };
     }

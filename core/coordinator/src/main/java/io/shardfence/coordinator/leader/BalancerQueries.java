@@ -69,6 +69,7 @@ record BalancerQueries(
             return Optional.of(WaitReasons.FREE_SLOT);
         }
         return WaitReasons.explainShards(context, context.state().membership.getActiveShards())
+                .or(opener.getRecipientHealth()::explainWait)
                 .or(() -> Optional.of("the shards' sizes to stop changing fast")
                         .filter(reason -> copies.isEmpty() && loads.getRecentGrowthBytes() > 0));
     }

@@ -121,6 +121,7 @@ final class DrainDriver extends JobDriver {
                             && runs.stream().noneMatch(run -> run.recipient() == allowed))
                     .min(Comparator.<Integer, Boolean>comparing(
                                     allowed -> !hasRoom(allowed, byteCount, DiskSpace.BALANCE_LIMIT))
+                            .thenComparing(opener.getRecipientHealth()::isAvoided)
                             .thenComparingLong(loads::getMaxLoad))
                     .orElse(-1);
             long length = recipient < 0 ? 0 : (targetLoad - loads.getMaxLoad(recipient)) / chunkLoad;

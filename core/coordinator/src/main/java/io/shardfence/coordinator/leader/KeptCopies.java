@@ -40,7 +40,8 @@ final class KeptCopies {
             if (!hasFreeSlot.getAsBoolean()) {
                 return;
             }
-            if (copy.getJob().equals(job) && proposedCopyIds.add(copy.getId())) {
+            boolean isAvoided = job.isEmpty() && opener.getRecipientHealth().isAvoided(copy.getRecipient());
+            if (copy.getJob().equals(job) && !isAvoided && proposedCopyIds.add(copy.getId())) {
                 opener.openExistingCopy(copy, result -> proposedCopyIds.remove(copy.getId()));
             }
         }

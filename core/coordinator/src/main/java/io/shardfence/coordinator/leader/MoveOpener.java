@@ -22,6 +22,7 @@ final class MoveOpener {
     private final LeaderContext context;
     private final Proposer proposer;
     private final ShardLoads loads;
+    private final RecipientHealth recipientHealth;
     private final IntLinkedOpenHashSet proposedChunks = new IntLinkedOpenHashSet();
     private final Map<String, Integer> unloggedSlotsByJob = new LinkedHashMap<>();
     private int unloggedSlotCount;
@@ -31,6 +32,11 @@ final class MoveOpener {
         this.context = context;
         this.proposer = proposer;
         this.loads = loads;
+        recipientHealth = new RecipientHealth(context);
+    }
+
+    RecipientHealth getRecipientHealth() {
+        return recipientHealth;
     }
 
     int getMaxSlotCount() {

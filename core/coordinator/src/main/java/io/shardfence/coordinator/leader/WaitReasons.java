@@ -28,8 +28,7 @@ final class WaitReasons {
                     case COPY_WAIT_REASON_THROTTLED -> THROTTLE;
                     case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE ->
                         "shard " + recipient + ", which shard " + donor + " cannot reach";
-                    case COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT ->
-                        "a replica of shard " + recipient + " that is absent or being rebuilt";
+                    case COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT -> explainAbsentMember(recipient);
                     case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> "disk space on shard " + recipient;
                     case COPY_WAIT_REASON_DONOR_DISK_FULL -> "disk space on the server that leads shard " + donor;
                     case COPY_WAIT_REASON_HOT_ROWS ->
@@ -57,6 +56,10 @@ final class WaitReasons {
             }
         }
         return Optional.empty();
+    }
+
+    static String explainAbsentMember(int shard) {
+        return "a replica of shard " + shard + " that is absent or being rebuilt";
     }
 
     private static int getSeverity(CopyWaitReason reason) {

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
@@ -58,9 +59,9 @@ public class ShardRules {
         return 16_384;
     }
 
-    /** Returns the size from which a copy travels as table files. A smaller one is faster in the log. */
+    /** Returns the size from which a copy travels as table files. */
     public long getMinTableCopyBytes() {
-        return 1 << 20;
+        return Limits.MIN_TABLE_COPY_BYTES;
     }
 
     /** Returns the size of the rows at which a copy's table file ends. */

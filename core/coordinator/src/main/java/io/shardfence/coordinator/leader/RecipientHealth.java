@@ -1,0 +1,56 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.ShardInfo;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the shards that should receive no table files now, because a member that will return would miss them and be rebuilt. */
+final class RecipientHealth {
+    private static final long UPDATE_INTERVAL_MS = 250;
+
+    private final LeaderContext context;
+    private final IntSortedSet avoidedShards = new IntRBTreeSet();
+    private long updateTimeMs = Long.MIN_VALUE;
+
+    RecipientHealth(LeaderContext context) {
+        this.context = context;
+    }
+
+    boolean isAvoided(int shard) {
+        return getAvoidedShards().contains(shard);
+    }
+
+    Optional<String> explainWait() {
+        return getAvoidedShards().intStream().mapToObj(WaitReasons::explainAbsentMember).findFirst();
+    }
+
+    private IntSortedSet getAvoidedShards() {
+        if (context.getNowMs() >= updateTimeMs) {
+            updateTimeMs = context.getNowMs() + UPDATE_INTERVAL_MS;
+            avoidedShards.clear();
+            List<ShardInfo> shards = context.state().getTopology().getShardsList();
+            if (shards.stream().anyMatch(this::sendsTables)) {
+                shards.stream().filter(this::awaitsMember).forEach(shard -> avoidedShards.add(shard.getId()));
+            }
+        }
+        return avoidedShards;
+    }
+
+    private boolean sendsTables(ShardInfo shard) {
+        return context.estimateByteCount(shard.getId(), 1) >= Limits.MIN_TABLE_COPY_BYTES;
+    }
+
+    /** A server that has been silent for the repair timeout is given up, whether or not another can replace it. */
+    private boolean awaitsMember(ShardInfo shard) {
+        long repairTimeoutMs = context.state().getSettings().getRepairTimeoutMs();
+        GroupHealth health = context.liveness().findGroupHealth(shard.getId());
+        return shard.getReplicasList().stream()
+                        .anyMatch(node -> !context.liveness().isReachable(node) && context.liveness().getSilentMs(node) < repairTimeoutMs)
+                || (health != null && health.getMembersList().stream().anyMatch(Groups::isRebuildAdvancing));
+    }
+}

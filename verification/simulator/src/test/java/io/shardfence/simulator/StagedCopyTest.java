@@ -1,0 +1,266 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
+import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.raft.RaftProbe;
+import io.shardfence.shard.state.ShardProbe;
+import io.shardfence.shard.state.ShardState;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
+import io.shardfence.simulator.workload.KeySpace;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shard 0 has all rows, and sends them as table files to shard 1, whose replicas are on three other servers. */
+class StagedCopyTest {
+    private static final int CHUNK_COUNT = 4;
+    private static final int ROW_COUNT = 200;
+    private static final ByteString VALUE = ByteString.copyFrom(new byte[40 << 10]);
+    /** Makes each table file 1 MiB. */
+    private static final int CAPACITY_BYTES = 64 << 20;
+
+    private static final int REPAIR_TIMEOUT_MS = 600_000;
+    private static final long TIMEOUT_MS = 10_000;
+
+    private final Simulation simulation =
+            new Simulation(1, ClusterShape.createStopped(6, 2, CHUNK_COUNT, 1, 8), RuleSet.PRODUCTION, 1);
+    private final SimulatedCluster cluster = simulation.getCluster();
+    private List<SimulatedNode> recipients;
+    private SimulatedNode follower;
+
+    @BeforeEach
+    void writeRows() {
+        simulation.startCluster();
+        cluster.getMembers().forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES));
+        updateSettings("timeout", Settings.newBuilder().setRepairTimeoutMs(REPAIR_TIMEOUT_MS));
+        for (int index = 0; index < ROW_COUNT; index++) {
+            assertThat(runOperation(OPERATION_KIND_SET, index, VALUE).isFailure()).isFalse();
+        }
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+        recipients = cluster.getTopology().getShards(1).getReplicasList().stream().map(cluster::getNode).toList();
+        follower = recipients.get(2);
+    }
+
+    @Test
+    void shardServesAgainWhenAFollowerThatMissedTheCopyReplacesItsLeader() {
+        Runnable resumeFollower = NodeFaults.pauseNode(follower);
+        beginReshard();
+        waitForCommit();
+        cluster.getScheduler().runFor(20_000);
+
+        cluster.findShardLeader(1).orElseThrow().retire();
+        resumeFollower.run();
+
+        assertThat(runOperation(OPERATION_KIND_SET, 0, VALUE).isFailure()).isFalse();
+        waitForAllRows(follower);
+    }
+
+    @Test
+    void noFileIsKeptForADeadMember() {
+        follower.retire();
+        beginReshard();
+        waitForCommit();
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(recipients.subList(0, 2)).allMatch(node -> getTableFiles(node).listIds().isEmpty());
+    }
+
+    @Test
+    void memberThatMissedAnAbortedCopyNeedsNeitherItsFilesNorASnapshot() {
+        Runnable restartFollower = NodeFaults.crashNode(follower);
+        beginSlowReshard();
+        simulation.requireOutcome(Commands.createAbort("abort", "job", false), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+
+        restartFollower.run();
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(simulation.readStatus().getProblemsList()).isEmpty();
+        assertThat(countHits(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
+    }
+
+    @Test
+    void memberWithoutSpaceForRowsThatHaveComeAndGoneCatchesUp() {
+        Runnable restartFollower = NodeFaults.crashNode(follower);
+        recipients.forEach(node -> node.getDisk().setCapacity(4L * CAPACITY_BYTES));
+        beginReshard();
+        waitForCommit();
+        simulation.requireOutcome(Commands.createReshard("return", "0%..100%", List.of(0)), OUTCOME_STATUS_OK);
+        waitForCommit("return");
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        long mapVersion = simulation.getCommittedState().getMapVersion();
+        // Without coordinators, the replica cannot move to a larger disk.
+        cluster.getMembers().stream().filter(SimulatedNode::isCoordinator).forEach(NodeFaults::pauseNode);
+
+        follower.getDisk().setCapacity((long) ROW_COUNT * VALUE.size() / 2);
+        restartFollower.run();
+
+        simulation.waitUntil("the follower applied both commits", () -> {
+            ShardState state = follower.findShardState(1);
+            return state != null && state.getMapVersion() == mapVersion;
+        });
+    }
+
+    @Test
+    void slowMemberSlowsTheCopyAndStaysUsable() {
+        long openTimeMs = cluster.getScheduler().getNowMs() + 8_000;
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> receiver != follower.getId()
+                        || !message.getTransfer().hasPiece()
+                        || cluster.getScheduler().getNowMs() >= openTimeMs);
+        beginReshard();
+
+        cluster.getScheduler().runFor(7_000);
+
+        assertThat(simulation.readStatus().getProblemsList()).isEmpty();
+        assertThat(simulation.readJob("job").getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
+        assertCommitsWithoutSnapshot();
+    }
+
+    @Test
+    void memberThatReturnsDuringTheScanRewindsItAndNeedsNoSnapshot() {
+        Runnable restartFollower = NodeFaults.crashNode(follower);
+        beginSlowReshard();
+
+        restartFollower.run();
+
+        assertCommitsWithoutSnapshot();
+    }
+
+    @Test
+    void lossOfAFileOnEveryReplicaCostsOnlyThatFile() {
+        beginReshard();
+        simulation.waitUntil("the log names a file", () -> countHits(ShardProbe.TABLE_INGESTED) > 0);
+        for (SimulatedNode node : recipients) {
+            FakeTableFiles files = getTableFiles(node);
+            files.listIds().forEach(id -> files.damageFile(id, FakeTableFiles.Damage.LOST));
+        }
+
+        NodeFaults.powerOff(recipients).run();
+
+        assertCommitsWithoutSnapshot();
+    }
+
+    @Test
+    void powerLossAtTheCommitLosesNoRowAndNeedsNoSnapshot() {
+        beginReshard();
+        simulation.waitUntil("the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+
+        NodeFaults.powerOff(recipients).run();
+
+        assertCommitsWithoutSnapshot();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobEndsWhenAMemberFailsForGoodDuringTheScan(boolean hangsDisk) {
+        beginSlowReshard();
+
+        if (hangsDisk) {
+            NodeFaults.stallDisk(follower, REPAIR_TIMEOUT_MS);
+        } else {
+            follower.retire();
+        }
+        cluster.getScheduler().runFor(TIMEOUT_MS);
+
+        assertThat(simulation.readJob("job").getWaitingFor()).contains("a replica of shard 1 that is absent");
+        waitForCommit();
+        assertThat(runOperation(OPERATION_KIND_GET, 0, ByteString.EMPTY).value()).isEqualTo(VALUE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebootBesideTheBalancerCostsNoSnapshot(boolean duringAMove) {
+        updateSettings("rate", Settings.newBuilder().setServerBytesPerSecond(1 << 20));
+        if (duringAMove) {
+            releaseHold();
+            simulation.waitUntil("the log names a file", () -> countHits(ShardProbe.TABLE_INGESTED) > 0);
+        }
+        Runnable restartFollower = NodeFaults.powerOff(List.of(follower));
+        if (!duringAMove) {
+            cluster.getScheduler().runFor(30_000);
+            releaseHold();
+        }
+
+        cluster.getScheduler().runFor(120_000);
+        assertThat(simulation.readStatus().getBalancerWaitingFor()).contains("a replica of shard 1 that is absent");
+        restartFollower.run();
+
+        simulation.waitUntil("two chunks have moved", () -> simulation.getCommittedState().getMapVersion() == 2);
+        assertThat(countHits(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
+    }
+
+    private void beginReshard() {
+        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(1)), OUTCOME_STATUS_OK);
+        releaseHold();
+    }
+
+    /** Returns when some of the files are ingested. */
+    private void beginSlowReshard() {
+        updateSettings("rate", Settings.newBuilder().setServerBytesPerSecond(1 << 20));
+        beginReshard();
+        simulation.waitUntil("files are ingested", () -> countHits(ShardProbe.TABLE_INGESTED) >= 3);
+    }
+
+    private void releaseHold() {
+        simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
+    }
+
+    private void updateSettings(String commandId, Settings.Builder settings) {
+        simulation.requireOutcome(Commands.createSettingsUpdate(commandId, settings), OUTCOME_STATUS_OK);
+    }
+
+    private void assertCommitsWithoutSnapshot() {
+        waitForCommit();
+        recipients.forEach(this::waitForAllRows);
+        assertThat(countHits(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
+    }
+
+    private void waitForCommit() {
+        waitForCommit("job");
+    }
+
+    private void waitForCommit(String jobId) {
+        simulation.waitWhile(() -> Optional.of(simulation.readJob(jobId))
+                .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
+                .map(String::valueOf));
+    }
+
+    private void waitForAllRows(SimulatedNode node) {
+        simulation.waitUntil(node + " has all rows", () -> {
+            ShardState state = node.findShardState(1);
+            return state != null && KeySpace.countRows(state) == ROW_COUNT;
+        });
+    }
+
+    private DataResult runOperation(OperationKind kind, int index, ByteString value) {
+        ByteString key = ByteString.copyFromUtf8("row" + index);
+        return simulation.awaitResult(callback ->
+                simulation.getOperator().getClient().client().execute(kind, key, value, TIMEOUT_MS, callback));
+    }
+
+    private long countHits(Enum<?> probe) {
+        return cluster.getProbeCounts().getOrDefault(probe, 0L);
+    }
+
+    private static FakeTableFiles getTableFiles(SimulatedNode node) {
+        return node.getStateStore().getTableFiles();
+    }
+}
