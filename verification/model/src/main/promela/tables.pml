@@ -80,7 +80,7 @@ byte each;
 #define nextKind(r) (isLive(r) && replicas[r].appliedIndex >= baseIndex -> kinds[replicas[r].appliedIndex + 1] : 0)
 #define COUNT_REPLICAS(predicate) (predicate(0) + predicate(1) + predicate(2))
 
-/* ---- The leader: StagingQueue and Confirmations ---- */
+/* ---- The leader: StagingQueue and StagingReports ---- */
 
 #define acknowledges(r) (isLive(r) && replicas[r].appliedIndex >= baseIndex)
 #define canLog (!isConfirmed && COUNT_REPLICAS(acknowledges) >= QUORUM)

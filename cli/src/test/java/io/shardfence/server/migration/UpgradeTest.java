@@ -1,19 +1,17 @@
 package io.shardfence.server.migration;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shardfence.api.admin.AdminClient;
-import java.io.File;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs this version's processes on the files of earlier releases. */
 class UpgradeTest {
@@ -69,7 +69,9 @@ class UpgradeTest {
             waitUntil("the reshard commits", () -> runCli("jobs", "unfinished").contains("unfinished: committed"));
             checkRows(file.path(), "rows.tsv");
             runCli("scrub", "start");
-            waitUntil("the replicas are compared", () -> admin.getStatus().getScrub().getPendingShardCount() == 0);
+            waitUntil(
+                    "the replicas are compared",
+                    () -> admin.getStatus().getScrub().getPendingShardCount() == 0);
             runCli("node", "can-restart", "server-1", "--wait");
 
             for (String server : List.of("server-1", "server-2", "server-3")) {

@@ -1,8 +1,9 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.ReplicaState;
-import io.shardfence.protocol.wire.MemberHealth;
+
 /** Raft group ids. A shard's group id is its shard number. */
 public final class Groups {
     public static final int COORDINATOR = Limits.MAX_SHARD_COUNT;

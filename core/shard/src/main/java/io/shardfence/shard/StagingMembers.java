@@ -1,7 +1,7 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.raft.Replica;
 import java.util.ArrayList;
@@ -54,8 +54,7 @@ final class StagingMembers {
         return switch (member.getState()) {
             case REPLICA_STATE_USABLE, REPLICA_STATE_LAGGING -> false;
             case REPLICA_STATE_DISK_FULL -> !member.getVoter();
-            case REPLICA_STATE_RECEIVING_SNAPSHOT ->
-                !Groups.isRebuildAdvancing(member);
+            case REPLICA_STATE_RECEIVING_SNAPSHOT -> !Groups.isRebuildAdvancing(member);
             default -> true;
         };
     }

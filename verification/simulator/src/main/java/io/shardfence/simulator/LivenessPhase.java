@@ -7,6 +7,8 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.Settings;
@@ -26,7 +28,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -47,6 +51,8 @@ final class LivenessPhase {
     private final NetworkFaults networkFaults;
     private final RandomGenerator random;
     private final List<Integer> faultyNodes = new ArrayList<>();
+    private final Map<Integer, Runnable> faultEndsByNode = new TreeMap<>();
+    private boolean wasBlockedByFaultyNode;
 
     private enum PermanentFault {
         CRASH,
@@ -90,6 +96,27 @@ final class LivenessPhase {
         checkWrites();
         finishKeptCopies();
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
+        if (wasBlockedByFaultyNode) {
+            finishBlockedWork();
+        }
+    }
+
+    /** Proves that the faults were the only obstacle: without them, the cluster becomes balanced. */
+    private void finishBlockedWork() {
+        cluster.getTimeline().addLine(() -> "The permanent faults end");
+        cluster.getMembers()
+                .forEach(node ->
+                        faultEndsByNode.getOrDefault(node.getId(), () -> {}).run());
+        faultyNodes.clear();
+        balanceAndStop();
+        finishKeptCopies();
+        simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
+    }
+
+    private void balanceAndStop() {
+        simulation.requireOutcome(Commands.createStartByHold(createId(), "final"), OutcomeStatus.OUTCOME_STATUS_OK);
+        waitUntilIdle();
+        simulation.requireOutcome(Commands.createStop(createId(), "final", true), OutcomeStatus.OUTCOME_STATUS_OK);
     }
 
     /** The last writes may have unbalanced the cluster, and the final stop keeps the copies of the moves that it met. */
@@ -106,9 +133,7 @@ final class LivenessPhase {
             if (view.orElseThrow().getCopies().stream().anyMatch(copy -> copy.getMoveId() != 0)) {
                 return Optional.of("a move has not closed under the final stop");
             }
-            simulation.requireOutcome(Commands.createStartByHold(createId(), "final"), OutcomeStatus.OUTCOME_STATUS_OK);
-            waitUntilIdle();
-            simulation.requireOutcome(Commands.createStop(createId(), "final", true), OutcomeStatus.OUTCOME_STATUS_OK);
+            balanceAndStop();
             return Optional.of("the coordinator keeps copies");
         });
     }
@@ -145,18 +170,25 @@ final class LivenessPhase {
         PermanentFault fault = Draws.pickOne(random, List.of(PermanentFault.values()));
         cluster.getTimeline().addLine(() -> "FAULT to the end: " + fault + " of " + node);
         faultyNodes.add(node.getId());
-        switch (fault) {
-            case CRASH -> node.retire();
+        faultEndsByNode.put(node.getId(), beginFault(fault, node));
+    }
+
+    private Runnable beginFault(PermanentFault fault, SimulatedNode node) {
+        return switch (fault) {
+            case CRASH -> {
+                node.retire();
+                yield node::reinstate;
+            }
             case POWER_LOSS -> {
                 node.getProcess().powerOff();
-                node.retire();
+                yield beginFault(PermanentFault.CRASH, node);
             }
             case PAUSE -> NodeFaults.pauseNode(node);
             case INPUT_LOSS -> networkFaults.isolateNode(node, true, false);
             case OUTPUT_LOSS -> networkFaults.isolateNode(node, false, true);
             case ROLE_PARTITION -> networkFaults.partitionFromOtherRole(node);
             case DISK_HANG -> NodeFaults.stallDisk(node, PERMANENT_STALL_MS);
-        }
+        };
     }
 
     /** The workload's lowest rate, 2,000 bytes a second, also binds rebuilds, and a large one would outlast any timeout. */
@@ -220,24 +252,38 @@ final class LivenessPhase {
         });
     }
 
-    /** {@link Quiescence} checks that every replica change ends which needs no faulty node. */
+    /** Decides from the topology. {@link #finishBlockedWork} later checks that no other work was pending. */
     private boolean isBlockedByFaultyNode(StatusReply status) {
-        return status.getPendingReplicaWorkCount() > 0
-                && status.getPendingReplicaWorkList().stream().allMatch(this::needsFaultyNode)
+        Topology topology = cluster.getTopology();
+        List<ShardInfo> unsettledShards = topology.getShardsList().stream()
+                .filter(shard -> Topologies.isChangingReplicas(shard)
+                        || !listUsableServers(topology).containsAll(shard.getTargetReplicasList()))
+                .toList();
+        boolean isBlocked = !faultyNodes.isEmpty()
+                && !unsettledShards.isEmpty()
+                && unsettledShards.stream().allMatch(shard -> needsFaultyNode(topology, shard))
+                && status.getPendingReplicaWorkCount() > 0
                 && status.getPendingChunkWorkCount() == 0
                 && status.getUnavailableShardCount() == 0
                 && !status.hasBalancerForecast();
+        wasBlockedByFaultyNode |= isBlocked;
+        return isBlocked;
     }
 
-    private boolean needsFaultyNode(String pendingWork) {
-        Topology topology = cluster.getTopology();
-        if (pendingWork.endsWith("moving a replica or a leader")) {
-            return topology.getShardsList().stream()
-                    .anyMatch(shard -> Topologies.isChangingReplicas(shard)
-                            && !Collections.disjoint(shard.getTargetReplicasList(), faultyNodes));
-        }
+    /** Returns whether a target is faulty, or a leaving one has no usable successor. */
+    private boolean needsFaultyNode(Topology topology, ShardInfo shard) {
+        List<Integer> targets = shard.getTargetReplicasList();
+        return !Collections.disjoint(targets, faultyNodes)
+                || (!Topologies.isChangingReplicas(shard) && targets.containsAll(listUsableServers(topology)));
+    }
+
+    private List<Integer> listUsableServers(Topology topology) {
         return topology.getNodesList().stream()
-                .anyMatch(node -> faultyNodes.contains(node.getId()) && pendingWork.endsWith(" on " + node.getName()));
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER
+                        && !node.getLeaving()
+                        && !faultyNodes.contains(node.getId()))
+                .map(NodeInfo::getId)
+                .toList();
     }
 
     private void takeSnapshots() {

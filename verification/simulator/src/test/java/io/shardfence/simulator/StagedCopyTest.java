@@ -51,10 +51,13 @@ class StagedCopyTest {
         cluster.getMembers().forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES));
         updateSettings("timeout", Settings.newBuilder().setRepairTimeoutMs(REPAIR_TIMEOUT_MS));
         for (int index = 0; index < ROW_COUNT; index++) {
-            assertThat(runOperation(OPERATION_KIND_SET, index, VALUE).isFailure()).isFalse();
+            assertThat(runOperation(OPERATION_KIND_SET, index, VALUE).isFailure())
+                    .isFalse();
         }
         cluster.getScheduler().runFor(TIMEOUT_MS);
-        recipients = cluster.getTopology().getShards(1).getReplicasList().stream().map(cluster::getNode).toList();
+        recipients = cluster.getTopology().getShards(1).getReplicasList().stream()
+                .map(cluster::getNode)
+                .toList();
         follower = recipients.get(2);
     }
 
@@ -79,7 +82,8 @@ class StagedCopyTest {
         waitForCommit();
         cluster.getScheduler().runFor(TIMEOUT_MS);
 
-        assertThat(recipients.subList(0, 2)).allMatch(node -> getTableFiles(node).listIds().isEmpty());
+        assertThat(recipients.subList(0, 2))
+                .allMatch(node -> getTableFiles(node).listIds().isEmpty());
     }
 
     @Test
@@ -161,7 +165,8 @@ class StagedCopyTest {
     @Test
     void powerLossAtTheCommitLosesNoRowAndNeedsNoSnapshot() {
         beginReshard();
-        simulation.waitUntil("the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        simulation.waitUntil(
+                "the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
 
         NodeFaults.powerOff(recipients).run();
 
@@ -182,7 +187,8 @@ class StagedCopyTest {
 
         assertThat(simulation.readJob("job").getWaitingFor()).contains("a replica of shard 1 that is absent");
         waitForCommit();
-        assertThat(runOperation(OPERATION_KIND_GET, 0, ByteString.EMPTY).value()).isEqualTo(VALUE);
+        assertThat(runOperation(OPERATION_KIND_GET, 0, ByteString.EMPTY).value())
+                .isEqualTo(VALUE);
     }
 
     @ParameterizedTest
@@ -203,7 +209,8 @@ class StagedCopyTest {
         assertThat(simulation.readStatus().getBalancerWaitingFor()).contains("a replica of shard 1 that is absent");
         restartFollower.run();
 
-        simulation.waitUntil("two chunks have moved", () -> simulation.getCommittedState().getMapVersion() == 2);
+        simulation.waitUntil(
+                "two chunks have moved", () -> simulation.getCommittedState().getMapVersion() == 2);
         assertThat(countHits(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
     }
 

@@ -99,7 +99,9 @@ final class Balancer {
         createRounds(
                         loads.getRecentGrowthBytes(),
                         shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
-                        shard -> isUsable(shard) && !opener.getRecipientHealth().isAvoided(shard) && queued.getReceivedLoad(shard) < maxQueuedLoad)
+                        shard -> isUsable(shard)
+                                && !opener.getRecipientHealth().isAvoided(shard)
+                                && queued.getReceivedLoad(shard) < maxQueuedLoad)
                 .forEachOrdered(round -> {
                     boolean opened = true;
                     while (opened && opener.getFreeSlotCount() > 0) {

@@ -26,7 +26,10 @@ final class RecipientHealth {
     }
 
     Optional<String> explainWait() {
-        return getAvoidedShards().intStream().mapToObj(WaitReasons::explainAbsentMember).findFirst();
+        return getAvoidedShards()
+                .intStream()
+                .mapToObj(WaitReasons::explainAbsentMember)
+                .findFirst();
     }
 
     private IntSortedSet getAvoidedShards() {
@@ -50,7 +53,8 @@ final class RecipientHealth {
         long repairTimeoutMs = context.state().getSettings().getRepairTimeoutMs();
         GroupHealth health = context.liveness().findGroupHealth(shard.getId());
         return shard.getReplicasList().stream()
-                        .anyMatch(node -> !context.liveness().isReachable(node) && context.liveness().getSilentMs(node) < repairTimeoutMs)
+                        .anyMatch(node -> !context.liveness().isReachable(node)
+                                && context.liveness().getSilentMs(node) < repairTimeoutMs)
                 || (health != null && health.getMembersList().stream().anyMatch(Groups::isRebuildAdvancing));
     }
 }

@@ -1,7 +1,7 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 

@@ -69,6 +69,12 @@ public final class SimulatedNode {
         process.crash();
     }
 
+    /** Undoes {@link #retire}. */
+    public void reinstate() {
+        retired = false;
+        start();
+    }
+
     /** Crashes the process and exchanges the disk. */
     public void replaceDisk(FakeDisk replacement) {
         process.crash();

@@ -111,8 +111,7 @@ public final class FaultInjector {
 
     private void beginFault(SimulatedNode node, String cause) {
         FaultKind kind = Draws.pickOne(random, weightedKinds);
-        boolean damagesDisk = kind == FaultKind.TABLE_FILE_DAMAGE
-                || kind == FaultKind.OLD_DISK
+        boolean damagesDisk = kind == FaultKind.OLD_DISK
                 || kind == FaultKind.EMPTY_DISK
                 || kind == FaultKind.BLOCK_DAMAGE
                 || kind == FaultKind.CORRUPT_DISK;

@@ -102,9 +102,9 @@ final class WrongDisks {
         }
     }
 
+    /** These files are temporary, so any number of nodes may lose them at once. */
     Runnable damageTableFiles(SimulatedNode node) {
         if (node.isRunning()) {
-            damagedNodes.put(node.getInfo().getRole(), node);
             FakeTableFiles files = node.getStateStore().getTableFiles();
             files.listIds().forEach(id -> files.damageFile(id, Draws.pickOne(random, List.of(Damage.values()))));
         }
