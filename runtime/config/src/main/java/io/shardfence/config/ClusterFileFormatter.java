@@ -51,7 +51,7 @@ final class ClusterFileFormatter {
                 + ", http_port: " + node.httpPort()
                 + (node.respPort() == 0 ? "" : ", resp_port: " + node.respPort())
                 + ", data_directory: " + formatScalar(node.dataDirectory())
-                + (node.storageMemoryMib() == NodeEntry.DEFAULT_STORAGE_MEMORY_MIB
+                + (node.storageMemoryMib() == NodeEntry.AUTOMATIC_STORAGE_MEMORY_MIB
                         ? ""
                         : ", storage_memory_mib: " + node.storageMemoryMib());
     }

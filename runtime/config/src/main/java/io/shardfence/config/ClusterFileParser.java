@@ -149,7 +149,7 @@ final class ClusterFileParser {
                 value.hasField("storage_memory_mib")
                         ? value.getField("storage_memory_mib")
                                 .getInt(NodeEntry.MIN_STORAGE_MEMORY_MIB, NodeEntry.MAX_STORAGE_MEMORY_MIB)
-                        : NodeEntry.DEFAULT_STORAGE_MEMORY_MIB);
+                        : NodeEntry.AUTOMATIC_STORAGE_MEMORY_MIB);
     }
 
     private static List<InitialShard> readShards(YamlValue list, NodeIndex index) {

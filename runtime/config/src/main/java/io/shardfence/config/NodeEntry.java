@@ -13,7 +13,7 @@ import java.util.Locale;
  * @param respPort 0 on a coordinator
  * @param zone empty if the cluster has no zones
  * @param dataDirectory absolute, or relative to the cluster file
- * @param storageMemoryMib the memory budget of the node's state store
+ * @param storageMemoryMib the memory budget of the node's state store, or 0 if it follows the machine
  */
 public record NodeEntry(
         int id,
@@ -29,8 +29,8 @@ public record NodeEntry(
         int storageMemoryMib) {
     static final int MAX_PORT = 65_535;
 
-    /** Safe for many nodes on one machine, because the cache fills only as rows are read. */
-    static final int DEFAULT_STORAGE_MEMORY_MIB = 512;
+    /** Selects the budget that {@link StorageMemory} computes. A cluster file omits the field instead. */
+    static final int AUTOMATIC_STORAGE_MEMORY_MIB = 0;
 
     static final int MIN_STORAGE_MEMORY_MIB = 16;
     static final int MAX_STORAGE_MEMORY_MIB = 1 << 20;
@@ -51,7 +51,9 @@ public record NodeEntry(
             Checks.checkName("zone", zone);
         }
         Checks.checkPath("data_directory", dataDirectory);
-        Checks.checkRange("storage_memory_mib", storageMemoryMib, MIN_STORAGE_MEMORY_MIB, MAX_STORAGE_MEMORY_MIB);
+if (storageMemoryMib != AUTOMATIC_STORAGE_MEMORY_MIB) {
+Checks.checkRange("storage_memory_mib", storageMemoryMib, MIN_STORAGE_MEMORY_MIB, MAX_STORAGE_MEMORY_MIB);
+}
     }
 
     /** Creates a node with the default memory budget. */
@@ -77,7 +79,7 @@ public record NodeEntry(
                 respPort,
                 zone,
                 dataDirectory,
-                DEFAULT_STORAGE_MEMORY_MIB);
+                AUTOMATIC_STORAGE_MEMORY_MIB);
     }
 
     public NodeInfo toNodeInfo() {

@@ -82,7 +82,7 @@ class ClusterFileTest {
         ClusterFile file = loadClusterFile(TEXT.replace("data/c", "data/c, storage_memory_mib: 4096"));
         assertThat(ClusterFile.load(file.save().path()).nodes())
                 .extracting(NodeEntry::storageMemoryMib)
-                .containsExactly(4096, 512);
+                .containsExactly(4096, NodeEntry.AUTOMATIC_STORAGE_MEMORY_MIB);
         assertThatThrownBy(() -> loadClusterFile(TEXT.replace("data/c", "data/c, storage_memory_mib: 15")))
                 .hasMessageContaining("storage_memory_mib must be an integer from 16 to");
     }

@@ -1,5 +1,6 @@
 package io.shardfence.storage.directory;
 
+import io.shardfence.config.StorageMemory;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.config.NodeEntry;
@@ -99,7 +100,7 @@ public final class DataDirectory implements AutoCloseable {
         boolean partitionsTables = node.role() == NodeEntry.Role.SERVER && !format.isBefore(DirectoryFormat.VERSION_3);
         return new RocksStateStore(
                 path.resolve(STATE_DIRECTORY),
-                new StateStoreOptions((long) node.storageMemoryMib() << 20, partitionsTables),
+                new StateStoreOptions(StorageMemory.getBudgetBytes(file, node), partitionsTables),
                 logicExecutor);
     }
 
