@@ -51,9 +51,9 @@ public record NodeEntry(
             Checks.checkName("zone", zone);
         }
         Checks.checkPath("data_directory", dataDirectory);
-if (storageMemoryMib != AUTOMATIC_STORAGE_MEMORY_MIB) {
-Checks.checkRange("storage_memory_mib", storageMemoryMib, MIN_STORAGE_MEMORY_MIB, MAX_STORAGE_MEMORY_MIB);
-}
+        if (storageMemoryMib != AUTOMATIC_STORAGE_MEMORY_MIB) {
+            Checks.checkRange("storage_memory_mib", storageMemoryMib, MIN_STORAGE_MEMORY_MIB, MAX_STORAGE_MEMORY_MIB);
+        }
     }
 
     /** Creates a node with the default memory budget. */

@@ -19,7 +19,8 @@ public final class StorageMemory {
     /** Returns the budget of {@code node}, which must run in this process. The JVM reports a cgroup's limit as the total. */
     public static long getBudgetBytes(ClusterFile file, NodeEntry node) {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return computeBudgetBytes(file, node, system.getTotalMemorySize(), Runtime.getRuntime().maxMemory());
+        return computeBudgetBytes(
+                file, node, system.getTotalMemorySize(), Runtime.getRuntime().maxMemory());
     }
 
     static long computeBudgetBytes(ClusterFile file, NodeEntry node, long totalBytes, long maxHeapBytes) {
@@ -33,7 +34,9 @@ public final class StorageMemory {
         long spareBytes = Math.min(shareBytes / 2, shareBytes - maxHeapBytes - OTHER_BYTES);
         // A small share cannot hold a full heap, but a node rarely needs one.
         long budgetBytes = Math.max(spareBytes, Math.max(shareBytes / 4, MIN_DEFAULT_BYTES));
-        return node.role() == NodeEntry.Role.SERVER ? budgetBytes : Math.min(budgetBytes, MAX_COORDINATOR_DEFAULT_BYTES);
+        return node.role() == NodeEntry.Role.SERVER
+                ? budgetBytes
+                : Math.min(budgetBytes, MAX_COORDINATOR_DEFAULT_BYTES);
     }
 
     private static boolean isSameMachine(String host, String otherHost) {

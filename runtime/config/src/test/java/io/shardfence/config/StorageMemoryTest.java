@@ -12,7 +12,8 @@ class StorageMemoryTest {
 
     @ParameterizedTest
     @CsvSource({
-        // total MiB, coordinator host, server host, the server's setting, expected MiB of the server and the coordinator
+        // total MiB, coordinator host, server host, the server's setting, expected MiB of the server and the
+        // coordinator
         "16384, a,         b,         0,   8192,  512",
         "4096,  a,         b,         0,   1024,  512",
         "1024,  a,         b,         0,   256,   256",
@@ -30,9 +31,17 @@ class StorageMemoryTest {
             long expectedCoordinatorMib) {
         NodeEntry coordinator =
                 new NodeEntry(1, "c", NodeEntry.Role.COORDINATOR, coordinatorHost, coordinatorHost, 1, 2, 0, "", "c");
-        NodeEntry server = new NodeEntry(2, "s", NodeEntry.Role.SERVER, serverHost, serverHost, 3, 4, 5, "", "s", settingMib);
+        NodeEntry server =
+                new NodeEntry(2, "s", NodeEntry.Role.SERVER, serverHost, serverHost, 3, 4, 5, "", "s", settingMib);
         ClusterFile file = new ClusterFile(
-                Path.of("cluster.yaml"), "test", 1, 1, false, null, List.of(coordinator, server), List.of(),
+                Path.of("cluster.yaml"),
+                "test",
+                1,
+                1,
+                false,
+                null,
+                List.of(coordinator, server),
+                List.of(),
                 List.of(new InitialShard(List.of("s"), 1)));
 
         assertThat(StorageMemory.computeBudgetBytes(file, server, totalMib << 20, MAX_HEAP_BYTES))

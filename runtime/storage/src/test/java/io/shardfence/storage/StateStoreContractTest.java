@@ -109,7 +109,7 @@ class StateStoreContractTest {
     void exportEndsWhereTheTablePrefixChangesAndCanBeIngestedTwice(String name) {
         byte[] firstKey = {1, 0, 0, 0, 0, 0, 0, 0, 0, 1};
         byte[] secondKey = {1, 0, 0, 0, 0, 0, 0, 0, 0, 2};
-        byte[] otherPrefixKey = {1, 0, 0, 0, 0, 0, 0, 0, 1, 0};
+        byte[] otherPrefixKey = {1, 0, 0, 0, 0, 1, 0, 0, 0, 0};
         try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
             StateStore store = binding.restart();
             List.of(firstKey, secondKey, otherPrefixKey).forEach(key -> store.put(key, key));

@@ -9,8 +9,11 @@ import java.util.function.Consumer;
  * given. No callback runs within its call, and pending callbacks may run in any order.
  */
 public interface StoreSnapshot extends AutoCloseable {
-    /** Keys that differ within this many bytes never share a table file, so dropping one such prefix unlinks files. */
-    int TABLE_PREFIX_BYTES = 9;
+    /**
+     * Keys that differ within this many bytes never share a table file below level 0. A replica has only a few such prefixes.
+     * All its copies by table files share one, and each new copy lies at its end, where no existing file reaches.
+     */
+    int TABLE_PREFIX_BYTES = 6;
 
     /** Ends the page once it has {@code maxRowCount} rows, or keys and values of {@code maxBytes} or more. */
     default void readPage(List<KeyRange> ranges, int maxRowCount, int maxBytes, Consumer<StorePage> onPage) {

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next seven tables. The store splits its files by a key's first five bytes here, so they share those. */
+    /** Precedes the next seven tables. The store splits its files by a key's first two bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
@@ -36,8 +36,8 @@ final class StoreKeys {
     private StoreKeys() {}
 
     /**
-     * Returns a storage id whose first four bytes differ from those of its neighbours. The store begins a new table file
-     * where they change, so the rows of such an id are deleted by unlinking files.
+     * Returns a storage id whose first byte differs from that of copies through the log, and that ascends with {@code
+     * storageId}. The store begins a new table file where that byte changes, so ingested files overlap no others.
      */
     static long getPartitionedStorageId(long storageId) {
         return Long.MIN_VALUE | (storageId & Integer.MAX_VALUE) << Integer.SIZE | storageId >>> (Integer.SIZE - 1);

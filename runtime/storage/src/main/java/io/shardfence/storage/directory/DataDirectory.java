@@ -1,9 +1,9 @@
 package io.shardfence.storage.directory;
 
-import io.shardfence.config.StorageMemory;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.config.StorageMemory;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.StateStoreOptions;

@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.DiskUsage;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
@@ -19,18 +20,18 @@ final class BackgroundMonitor {
     private static final long SAMPLE_INTERVAL_MS = 250;
     private static final long STALLED_SAMPLE_INTERVAL_MS = 50;
     private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;
-    private static final long MIN_BYTES_PER_SECOND = 8 << 20;
+    private static final long MIN_BYTES_PER_SECOND = 6 << 20;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
-    private static final long RECLAIMING_BYTES_PER_SECOND = 128 << 20;
-    private static final long MIN_UNLINKED_BYTES_PER_SECOND = 256 << 20;
+    private static final long RECLAIMING_BYTES_PER_SECOND = 32 << 20;
 
     /** Whatever rate is requested, the compaction debt is paid within this time, and a memtable within the next. */
-    private static final int DEBT_DEADLINE_S = 20;
+    private static final int DEBT_DEADLINE_S = 40;
 
-    private static final int FLUSH_DEADLINE_S = 1;
-    private static final int WRITE_RATE_MULTIPLIER = 3;
-    private static final int UNLINK_DEADLINE_S = 3;
-    private static final int UNPACED_LEVEL0_FILE_COUNT = 16;
+    private static final int FLUSH_DEADLINE_S = 4;
+    private static final int WRITE_RATE_MULTIPLIER = 5;
+    /** Beyond this, every two files in level 0 double the rate. */
+    private static final int PACED_LEVEL0_FILE_COUNT = 12;
+
     private static final int STALLING_LEVEL0_FILE_COUNT = 24;
     private static final long MAX_DEBT_BYTES = 64L << 30;
 
@@ -50,19 +51,26 @@ final class BackgroundMonitor {
     private static final int MIN_LEVEL_MULTIPLIER = 10;
     private static final int MAX_LEVEL_MULTIPLIER = 40;
 
+    final UnlinkPacer unlinks;
+
     private final StateDatabase database;
     private final StoreThreads threads;
     private final BackgroundErrors errors;
     private final StoreDisk disk;
     private final AtomicLong writtenByteCount = new AtomicLong();
+    private final AtomicLong ingestedByteCount = new AtomicLong();
+    private final AtomicInteger reclaimingCount = new AtomicInteger();
     private long sampleTimeNs = System.nanoTime();
     private long writeBytesPerSecond;
-    private long unlinkedBytesPerSecond;
+    private long ingestedBytesPerSecond;
+    /** The rate at the last sample, without what reclamation and a waiting ingestion add. */
+    private long baseBytesPerSecond;
+
     private volatile long requestedBytesPerSecond = DEFAULT_BYTES_PER_SECOND;
     private volatile DiskUsage usage = new DiskUsage(0, 0, 0, 0, 0);
     private int levelMultiplier = MIN_LEVEL_MULTIPLIER;
     private volatile long upperLevelBytes;
-    private volatile boolean reclaiming;
+    private volatile boolean ingestionWaiting;
     private volatile boolean compactionBehind;
     private volatile boolean diskNearlyFull;
 
@@ -72,6 +80,7 @@ final class BackgroundMonitor {
         this.threads = threads;
         this.errors = errors;
         this.disk = disk;
+        unlinks = new UnlinkPacer(database);
         takeSample();
     }
 
@@ -83,8 +92,25 @@ final class BackgroundMonitor {
         writtenByteCount.addAndGet(byteCount);
     }
 
-    void setReclaiming(boolean reclaiming) {
-        this.reclaiming = reclaiming;
+    void recordIngestion(long byteCount) {
+        ingestedByteCount.addAndGet(byteCount);
+    }
+
+    /** While an ingestion waits for a compaction, that gets the rate that ingestions had. */
+    void setIngestionWaiting(boolean waiting) {
+        if (ingestionWaiting != waiting) {
+            ingestionWaiting = waiting;
+            threads.monitor.submit(this::applyRate);
+        }
+    }
+
+    void beginReclaiming() {
+        reclaimingCount.incrementAndGet();
+        threads.monitor.submit(this::applyRate);
+    }
+
+    void endReclaiming() {
+        reclaimingCount.decrementAndGet();
     }
 
     DiskUsage getUsage() {
@@ -116,7 +142,8 @@ final class BackgroundMonitor {
         long debtBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
         int level0FileCount = Integer.parseInt(rocks.getProperty("rocksdb.num-files-at-level0"));
         // The finished output of running compactions, and files that wait to be unlinked.
-        long transientBytes = Math.max(0, database.fileManager.getTotalSize() - liveBytes);
+        long transientBytes =
+                Math.max(unlinks.sampleObsoleteBytes(liveBytes), database.fileManager.getTotalSize() - liveBytes);
         Map<String, String> statistics = rocks.getMapProperty("rocksdb.cfstats");
         upperLevelBytes = Math.max(0, liveBytes - getLevelBytes(statistics, StateDatabase.LAST_LEVEL));
         long freeBytes = disk.getFreeBytes();
@@ -138,12 +165,10 @@ final class BackgroundMonitor {
         compactionBehind = !errors.isDiskFull()
                 && errors.listCorruptRanges().isEmpty()
                 && (level0FileCount >= STALLING_LEVEL0_FILE_COUNT || debtBytes > (lacksSpace ? 0 : MAX_DEBT_BYTES));
-        boolean unpaced = compactionBehind
-                || level0FileCount >= UNPACED_LEVEL0_FILE_COUNT
-                || isSpaceLow()
-                || upperLevelBytes > UNPACED_SPARE_SHARE * spareBytes;
-        database.rateLimiter.setBytesPerSecond(unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes));
-        paceUnlinks(transientBytes);
+        boolean unpaced = compactionBehind || isSpaceLow() || upperLevelBytes > UNPACED_SPARE_SHARE * spareBytes;
+        baseBytesPerSecond = unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes, level0FileCount);
+        applyRate();
+        unlinks.updateRate(usage, transientBytes, isSpaceLow() || errors.isDiskFull());
         threads.monitor.schedule(
                 unpaced && debtBytes + writeBytesPerSecond > 0 ? STALLED_SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS,
                 this::takeSample);
@@ -182,27 +207,25 @@ final class BackgroundMonitor {
         if (elapsedMs >= SAMPLE_INTERVAL_MS) {
             writeBytesPerSecond =
                     Math.max(writtenByteCount.getAndSet(0) * 1000 / elapsedMs, writeBytesPerSecond * 9 / 10);
+            ingestedBytesPerSecond += (ingestedByteCount.getAndSet(0) * 1000 / elapsedMs - ingestedBytesPerSecond) / 8;
             sampleTimeNs = System.nanoTime();
         }
     }
 
-    private long computePacedRate(long debtBytes) throws RocksDBException {
+    private long computePacedRate(long debtBytes, int level0FileCount) throws RocksDBException {
         long memtableBytes = database.rocks.getLongProperty("rocksdb.cur-size-all-mem-tables");
         long neededRate = MIN_BYTES_PER_SECOND
                 + WRITE_RATE_MULTIPLIER * writeBytesPerSecond
                 + debtBytes / DEBT_DEADLINE_S
                 + memtableBytes / FLUSH_DEADLINE_S;
-        return Math.max(requestedBytesPerSecond, Math.max(neededRate, reclaiming ? RECLAIMING_BYTES_PER_SECOND : 0));
+        double urgency = Math.pow(2, Math.max(0, level0FileCount - PACED_LEVEL0_FILE_COUNT) / 2.0);
+        return Math.min(UNLIMITED_BYTES_PER_SECOND, Math.max(requestedBytesPerSecond, (long) (urgency * neededRate)));
     }
 
-    /** Unlinking a large file at once delays the log's fsync. The rate stays until the backlog is gone. */
-    private void paceUnlinks(long transientBytes) {
-        long neededRate = Math.max(MIN_UNLINKED_BYTES_PER_SECOND, transientBytes / UNLINK_DEADLINE_S);
-        unlinkedBytesPerSecond = transientBytes < MIN_UNLINKED_BYTES_PER_SECOND
-                ? neededRate
-                : Math.max(neededRate, unlinkedBytesPerSecond);
-        // The rate 0 unlinks at once.
-        database.fileManager.setDeleteRateBytesPerSecond(isSpaceLow() ? 0 : unlinkedBytesPerSecond);
+    private void applyRate() {
+        long rate = Math.max(baseBytesPerSecond, ingestionWaiting ? ingestedBytesPerSecond : 0);
+        database.rateLimiter.setBytesPerSecond(
+                ingestionWaiting || reclaimingCount.get() > 0 ? Math.max(rate, RECLAIMING_BYTES_PER_SECOND) : rate);
     }
 
     private void setDiskNearlyFull(boolean nearlyFull) {

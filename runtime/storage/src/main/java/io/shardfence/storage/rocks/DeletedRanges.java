@@ -1,98 +1,103 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 
 /**
- * The deleted ranges whose space is not back yet, and that have not been written since. Only the writer thread uses it.
+ * The large deleted ranges whose rows RocksDB still has. They have no tombstone, because RocksDB would answer one by
+ * compacting files that can simply be unlinked. Instead readers skip them, and the {@link StoreRecord} makes them durable.
+ * A range is <i>retired</i> once its files are unlinked: a tombstone covers the rows that remain, if any.
  *
  * <p>RocksDB unlinks the files within a range whatever they hold. That would take rows from an older snapshot, from the
- * state that a crash restores, and from later writes, so a range waits for the first two and is cut by the third. It
- * can also unlink the range's own tombstone, and so expose rows in the files that remain. A second tombstone in the
- * memtable covers those for readers, each newer snapshot hides these ranges itself, and after a crash a record under
- * the empty key repeats the tombstones.
+ * state that a crash restores, and from later writes, so a range waits for the first two and is cut by the third.
+ *
+ * <p>Only the writer thread uses it, except for {@link #getPublishedRanges} and {@link #isCurrent}.
  */
 final class DeletedRanges {
-    /** A range beyond these limits is left to ordinary compaction. */
-    private static final int MAX_LARGE_RANGE_COUNT = 1_024;
-
-    private static final int MAX_SMALL_RANGE_COUNT = 1 << 16;
-    private static final long NOT_UNLINKED = Long.MAX_VALUE;
+    /** Bounds the record. Further ranges get their tombstone at once, and the {@link GarbageSampler} finds their rows. */
+    static final int MAX_RANGE_COUNT = 2_048;
 
     private final StateDatabase database;
-    private final RangeMap<Deletion> largeRanges = new RangeMap<>();
-    private final IdentityHashMap<Snapshot, KeyRange> openSnapshots = new IdentityHashMap<>();
-    private List<GarbageMap.Garbage> smallRanges = new ArrayList<>();
-    private boolean recordChanged;
-    private final AtomicLong pointDeletionCount = new AtomicLong();
+    /** Each value is the first RocksDB sequence number of the batch that deleted the range. */
+    private final RangeMap<Long> ranges = new RangeMap<>();
+    /** Retired ranges that the durable record may still list, with the first sequence number of their retirement. */
+    private final RangeMap<Long> retiredRanges = new RangeMap<>();
 
-    /** Must precede every read of the database. */
+    private final IdentityHashMap<Snapshot, KeyRange> openSnapshots = new IdentityHashMap<>();
+    private volatile RangeMap<Long> publishedRanges;
+    private boolean changed;
+
     DeletedRanges(StateDatabase database) throws RocksDBException {
         this.database = database;
-        List<KeyRange> ranges = StoreRecord.decode(database.rocks.get(StoreRecord.KEY), database.directory);
-        ranges.forEach(range -> largeRanges.put(range, new Deletion(0, NOT_UNLINKED)));
-        writeTombstones(ranges);
+        StoreRecord.decode(database.rocks.get(StoreRecord.KEY), database.directory)
+                .forEach(range -> ranges.put(range, 0L));
+        publishedRanges = ranges.copy();
     }
 
-    /** The caller writes the tombstone next. */
-    void addLargeRange(KeyRange range) {
-        if (largeRanges.size() < MAX_LARGE_RANGE_COUNT) {
-            largeRanges.put(range, new Deletion(database.rocks.getLatestSequenceNumber() + 1, NOT_UNLINKED));
-            recordChanged = true;
+    /** Returns the ranges as of the last written batch, in a map that never changes. */
+    RangeMap<Long> getPublishedRanges() {
+        return publishedRanges;
+    }
+
+    /** A read without a snapshot is valid only if this holds after it, because unlinking can expose older versions. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCurrent(RangeMap<Long> rangesBeforeRead) {
+        return publishedRanges == rangesBeforeRead;
+    }
+
+    void deleteRange(WriteBatch batch, KeyRange range) throws RocksDBException {
+        if (ranges.size() < MAX_RANGE_COUNT) {
+            ranges.put(range, database.rocks.getLatestSequenceNumber() + 1);
+            changed = true;
+        } else {
+            batch.deleteRange(range.start(), range.end());
         }
     }
 
-    void addSmallRange(KeyRange range, long byteCount) {
-        countPointDeletion();
-        if (smallRanges.size() < MAX_SMALL_RANGE_COUNT) {
-            smallRanges.add(new GarbageMap.Garbage(range, byteCount));
+    /** Must precede the put of {@code key} in {@code batch}. */
+    void excludeKey(WriteBatch batch, byte[] key) throws RocksDBException {
+        RangeMap.Entry<Long> entry = ranges.findEntry(key);
+        if (entry == null) {
+            return;
+        }
+        if (ranges.size() < MAX_RANGE_COUNT) {
+            changed |= ranges.remove(KeyRange.createClosed(key, key));
+        } else {
+            retireRange(batch, entry.range());
         }
     }
 
-    void countPointDeletion() {
-        pointDeletionCount.incrementAndGet();
-    }
-
-    /** Any thread may call it. */
-    long getPointDeletionCount() {
-        return pointDeletionCount.get();
-    }
-
-    void excludeKey(byte[] key) {
-        if (largeRanges.findEntry(key) != null) {
-            excludeRange(KeyRange.createClosed(key, key));
+    /** Retires the deleted parts of {@code range}. */
+    void retireRange(WriteBatch batch, KeyRange range) throws RocksDBException {
+        for (RangeMap.Entry<Long> entry : ranges.listOverlapping(range)) {
+            KeyRange part = entry.range().intersect(range);
+            retiredRanges.put(part, database.rocks.getLatestSequenceNumber() + 1);
+            if (database.listFewKeys(part, new SortedOverlay(part), 0, 0) == null) {
+                batch.deleteRange(part.start(), part.end());
+            }
         }
+        changed |= ranges.remove(range);
     }
 
-    void excludeRange(KeyRange range) {
-        RangeMap.Entry<Deletion> entry = largeRanges.findEntry(range.start());
-        if (entry != null && largeRanges.size() >= MAX_LARGE_RANGE_COUNT) {
-            // A split would exceed the limit.
-            recordChanged |=
-                    largeRanges.remove(new KeyRange(range.start(), entry.range().end()));
+    /** Writes {@code batch} atomically with the changes that the calls above made. It may be repeated after an error. */
+    void writeBatch(WriteBatch batch) throws RocksDBException {
+        if (changed) {
+            batch.put(StoreRecord.KEY, StoreRecord.encode(ranges.mergeRanges(entry -> true)));
         }
-        recordChanged |= largeRanges.remove(range);
-    }
-
-    void addRecordIfChanged(WriteBatch batch) throws RocksDBException {
-        if (recordChanged) {
-            batch.put(StoreRecord.KEY, StoreRecord.encode(largeRanges.mergeRanges(entry -> true)));
-            recordChanged = false;
+        if (batch.count() > 0) {
+            database.rocks.write(database.writeOptions, batch);
         }
-    }
-
-    List<KeyRange> listOverlapping(KeyRange range) {
-        return largeRanges.listOverlapping(range).stream()
-                .map(RangeMap.Entry::range)
-                .toList();
+        if (changed) {
+            publishedRanges = ranges.copy();
+            changed = false;
+        }
     }
 
     Snapshot openSnapshot(KeyRange range) {
@@ -111,89 +116,51 @@ final class DeletedRanges {
         List.copyOf(openSnapshots.keySet()).forEach(this::releaseSnapshot);
     }
 
-    /** If {@code range} is deleted whole and in no snapshot, has the next {@link #unlinkFiles} cover it, and returns true. */
-    boolean scheduleUnlink(KeyRange range) {
-        RangeMap.Entry<Deletion> entry = largeRanges.findEntry(range.start());
-        if (entry == null || !entry.range().encloses(range) || isVisibleToSnapshot(entry)) {
-            return false;
-        }
-        largeRanges.put(entry.range(), new Deletion(entry.value().sequence(), NOT_UNLINKED));
-        return true;
+    @Nullable
+    Snapshot findOldestSnapshot() {
+        return openSnapshots.keySet().stream()
+                .min(Comparator.comparingLong(Snapshot::getSequenceNumber))
+                .orElse(null);
+    }
+
+    /** Returns the ranges that were deleted by {@code durableSequence} and are in no snapshot, with adjacent ones merged. */
+    List<KeyRange> listUnlinkableRanges(long durableSequence) {
+        return ranges.mergeRanges(entry -> entry.value() <= durableSequence && !isVisibleToSnapshot(entry));
+    }
+
+    /** Returns whether {@link #unlinkFiles} covers all of {@code range} after a flush. */
+    boolean isUnlinkable(KeyRange range) {
+        return listUnlinkableRanges(Long.MAX_VALUE).stream().anyMatch(deleted -> deleted.encloses(range));
+    }
+
+    /** Returns whether a crash that loses the writes above {@code durableSequence} makes a part of {@code range} deleted again. */
+    boolean isDeletedAfterCrash(KeyRange range, long durableSequence) {
+        return retiredRanges.listOverlapping(range).stream().anyMatch(entry -> entry.value() > durableSequence);
     }
 
     boolean hasRangeAbove(long durableSequence) {
-        return largeRanges.listEntries().stream()
-                .anyMatch(entry -> entry.value().sequence() > durableSequence);
+        return ranges.listEntries().stream().anyMatch(entry -> entry.value() > durableSequence);
     }
 
-    /** No other thread may flush during this call, because the second tombstones must stay in the memtable. */
-    void unlinkFiles(long durableSequence) throws RocksDBException {
-        Predicate<RangeMap.Entry<Deletion>> isSafe =
-                entry -> entry.value().sequence() <= durableSequence && !isVisibleToSnapshot(entry);
-        Deletion unlinked = new Deletion(0, database.rocks.getLatestSequenceNumber() + 1);
-        // A range that is already unlinked still counts, because a file may reach from it into a new one.
-        List<KeyRange> ranges = largeRanges.mergeRanges(isSafe).stream()
-                .filter(range -> largeRanges.listOverlapping(range).stream()
-                        .anyMatch(entry -> entry.value().unlinkSequence() == NOT_UNLINKED))
-                .toList();
-        writeTombstones(ranges);
-        List<byte[]> bounds = ranges.stream()
+    /** Returns the ranges that it covered. RocksDB skips level 0, and files that are being compacted. */
+    List<KeyRange> unlinkFiles(long durableSequence) throws RocksDBException {
+        retiredRanges.mergeRanges(entry -> entry.value() <= durableSequence).forEach(retiredRanges::remove);
+        List<KeyRange> unlinkableRanges = listUnlinkableRanges(durableSequence);
+        List<byte[]> bounds = unlinkableRanges.stream()
                 .flatMap(range -> Stream.of(range.start(), range.end()))
                 .toList();
         database.rocks.deleteFilesInRanges(database.rocks.getDefaultColumnFamily(), bounds, false);
-        ranges.forEach(range -> largeRanges.put(range, unlinked));
-    }
-
-    /** Returns the unlinked ranges that a compaction would empty now. A snapshot of any range prevents that. */
-    List<RangeMap.Entry<Deletion>> listCompactableRanges() {
-        long oldestSequence = openSnapshots.keySet().stream()
-                .mapToLong(Snapshot::getSequenceNumber)
-                .min()
-                .orElse(NOT_UNLINKED - 1);
-        return largeRanges.listEntries().stream()
-                .filter(entry -> entry.value().unlinkSequence() <= oldestSequence)
-                .toList();
-    }
-
-    /** Forgets the parts of {@code finished} that have not been deleted again, or else has them unlinked once more. */
-    void finishRange(RangeMap.Entry<Deletion> finished, boolean succeeded) {
-        for (RangeMap.Entry<Deletion> entry : largeRanges.listOverlapping(finished.range())) {
-            if (!entry.value().equals(finished.value())) {
-                continue;
-            }
-            if (succeeded) {
-                recordChanged |= largeRanges.remove(entry.range());
-            } else {
-                largeRanges.put(entry.range(), new Deletion(0, NOT_UNLINKED));
-            }
+        // Adjacent chunks become one entry, and no snapshot or crash can need their rows any more.
+        unlinkableRanges.forEach(range -> ranges.put(range, 0L));
+        if (!changed && ranges.size() < publishedRanges.size()) {
+            publishedRanges = ranges.copy();
         }
+        return unlinkableRanges;
     }
 
-    List<GarbageMap.Garbage> takeSmallRanges() {
-        List<GarbageMap.Garbage> ranges = smallRanges;
-        smallRanges = new ArrayList<>();
-        return ranges;
-    }
-
-    private boolean isVisibleToSnapshot(RangeMap.Entry<Deletion> entry) {
+    private boolean isVisibleToSnapshot(RangeMap.Entry<Long> entry) {
         return openSnapshots.entrySet().stream()
-                .anyMatch(snapshot ->
-                        snapshot.getKey().getSequenceNumber() < entry.value().sequence()
-                                && snapshot.getValue().overlaps(entry.range()));
+                .anyMatch(snapshot -> snapshot.getValue().overlaps(entry.range())
+                        && snapshot.getKey().getSequenceNumber() < entry.value());
     }
-
-    private void writeTombstones(List<KeyRange> ranges) throws RocksDBException {
-        if (ranges.isEmpty()) {
-            return;
-        }
-        try (WriteBatch batch = new WriteBatch()) {
-            for (KeyRange range : ranges) {
-                batch.deleteRange(range.start(), range.end());
-            }
-            database.rocks.write(database.writeOptions, batch);
-        }
-    }
-
-    /** The first RocksDB sequence numbers of the batches with the first tombstone and with the second. */
-    record Deletion(long sequence, long unlinkSequence) {}
 }

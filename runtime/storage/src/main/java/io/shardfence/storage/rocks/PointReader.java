@@ -26,9 +26,11 @@ final class PointReader {
     private final BackgroundErrors errors;
     private final AtomicLong readCount = new AtomicLong();
     private final ConcurrentSkipListSet<Long> runningReadIds = new ConcurrentSkipListSet<>();
+    private final DeletedRanges deletedRanges;
     private final Holder<byte[]> cachedValue = new Holder<>();
 
-    PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors) {
+    PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors, DeletedRanges deletedRanges) {
+        this.deletedRanges = deletedRanges;
         this.database = database;
         this.threads = threads;
         this.errors = errors;
@@ -36,9 +38,7 @@ final class PointReader {
 
     byte @Nullable [] readBlocking(KeyLookup lookup) throws RocksDBException {
         // Not multiGetAsList, which reports a failed read as a missing key.
-        return lookup.awaitIsInOverlay(threads)
-                ? lookup.getOverlayValue()
-                : trackRead(() -> database.rocks.get(lookup.key()));
+        return readKey(lookup, database.rocks::get);
     }
 
     void read(Overlay overlay, List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
@@ -73,19 +73,29 @@ final class PointReader {
 
     /** Copies no value to the heap. */
     private byte @Nullable [] readExistence(KeyLookup lookup) throws RocksDBException {
+        return readKey(
+                lookup,
+                key -> database.rocks.get(key, EMPTY_BUFFER) == RocksDB.NOT_FOUND ? null : KeyValueStore.OMITTED_VALUE);
+    }
+
+    private byte @Nullable [] readKey(KeyLookup lookup, DatabaseRead read) throws RocksDBException {
         if (lookup.awaitIsInOverlay(threads)) {
             return lookup.getOverlayValue();
         }
-        return trackRead(() -> database.rocks.get(lookup.key(), EMPTY_BUFFER) == RocksDB.NOT_FOUND
-                ? null
-                : KeyValueStore.OMITTED_VALUE);
+        while (true) {
+            RangeMap<Long> ranges = deletedRanges.getPublishedRanges();
+            byte[] value = ranges.findEntry(lookup.key()) != null ? null : trackRead(read, lookup.key());
+            if (deletedRanges.isCurrent(ranges)) {
+                return value;
+            }
+        }
     }
 
-    private byte @Nullable [] trackRead(DatabaseRead read) throws RocksDBException {
+    private byte @Nullable [] trackRead(DatabaseRead read, byte[] key) throws RocksDBException {
         long readId = readCount.incrementAndGet();
         runningReadIds.add(readId);
         try {
-            return read.readValue();
+            return read.readValue(key);
         } finally {
             runningReadIds.remove(readId);
         }
@@ -99,7 +109,10 @@ final class PointReader {
             return true;
         } else if (results.logicThreadByteCount >= MAX_LOGIC_THREAD_BYTES) {
             return false;
-        } else if (!database.rocks.keyMayExist(lookup.key(), cachedValue)) {
+        }
+        RangeMap<Long> ranges = deletedRanges.getPublishedRanges();
+        // This thread makes all deletions, so the key cannot join the ranges during the call.
+        if (ranges.findEntry(lookup.key()) != null || !database.rocks.keyMayExist(lookup.key(), cachedValue)) {
             return true;
         }
         // An incomplete lookup can also yield an empty value.
@@ -113,7 +126,7 @@ final class PointReader {
     }
 
     private interface DatabaseRead {
-        byte @Nullable [] readValue() throws RocksDBException;
+        byte @Nullable [] readValue(byte[] key) throws RocksDBException;
     }
 
     /** The values of one call. Each index is set once, by any thread. */

@@ -66,6 +66,12 @@ final class RangeMap<V> {
         return ranges;
     }
 
+    RangeMap<V> copy() {
+        RangeMap<V> copy = new RangeMap<>();
+        copy.entries.putAll(entries);
+        return copy;
+    }
+
     int size() {
         return entries.size();
     }

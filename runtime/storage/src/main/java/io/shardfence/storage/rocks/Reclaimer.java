@@ -2,27 +2,34 @@ package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
 
 /**
- * Gives back the space of deleted rows, in rounds on its own thread. A round unlinks the files within deleted ranges, and
- * then compacts what is worth its cost. See journal/space-reclamation.md.
+ * Gives back the space of the {@link DeletedRanges}, in rounds on its own thread, by unlinking the files within them. A file
+ * that reaches beyond a range is split first. Unlike a compaction of the range, that works while snapshots of other ranges
+ * are open. See journal/space-reclamation.md.
  */
 final class Reclaimer {
-    static final long ROUND_INTERVAL_MS = 2_000;
+    static final long ROUND_INTERVAL_MS = 500;
+
+    /** While moves run and their space is needed. Each flush adds a file to level 0. */
+    private static final int ROUNDS_PER_FLUSH = 4;
 
     /**
-     * Compacting the ends of a range rewrites several files, and in a run of moves the next chunk would have let them be
-     * unlinked. So it waits until no range has been deleted for this many rounds, within the two limits below.
+     * In a run of moves the next chunk often completes the file at the end of a range. So ranges are retired after the
+     * moves, within these two limits.
      */
-    private static final int MIN_QUIET_ROUND_COUNT = 2;
-
     private static final double MAX_DEFERRED_FREE_SHARE = 0.05;
-    private static final int MAX_DEFERRED_RANGE_COUNT = 256;
+
+    private static final int MAX_DEFERRED_RANGE_COUNT = DeletedRanges.MAX_RANGE_COUNT / 4;
+
+    private static final int PIECES_PER_FILE = 32;
+    private static final int MIN_DELETED_PIECE_COUNT = 4;
 
     private final StateDatabase database;
     private final StoreThreads threads;
@@ -30,14 +37,9 @@ final class Reclaimer {
     private final BackgroundMonitor monitor;
     private final Flusher flusher;
     private final DeletedRanges deletedRanges;
-    private final long intervalMs;
-    private final GarbageMap garbage;
-    private final FullCompaction fullCompaction;
-    private final CompactRangeOptions rangeOptions;
-    private final CompactRangeOptions sliceOptions;
-    private long deadlineNs;
-    private long lastUnlinkSequence;
-    private long quietRoundCount;
+    private final StoreWriter writer;
+    private final ManualCompactions compactions;
+    private long roundCount;
 
     Reclaimer(
             StateDatabase database,
@@ -46,43 +48,44 @@ final class Reclaimer {
             BackgroundMonitor monitor,
             Flusher flusher,
             DeletedRanges deletedRanges,
-            long intervalMs) {
+            StoreWriter writer,
+            ManualCompactions compactions) {
         this.database = database;
         this.threads = threads;
         this.errors = errors;
         this.monitor = monitor;
         this.flusher = flusher;
         this.deletedRanges = deletedRanges;
-        this.intervalMs = intervalMs;
-        garbage = new GarbageMap(database.sizes.getTableFileBytes(), database::estimateTableBytes);
-        fullCompaction = new FullCompaction(database, monitor, deletedRanges::getPointDeletionCount);
-        // Forced, because a file of tombstones can move to the last level without being rewritten.
-        rangeOptions = createOptions()
-                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-        sliceOptions = createOptions();
+        this.writer = writer;
+        this.compactions = compactions;
     }
 
-    void start() {
-        threads.reclaimer.submit(this::runRound);
-    }
-
-    private void runRound() throws RocksDBException {
-        deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    void runRound() throws RocksDBException, IOException {
         try {
-            unlinkFiles();
+            boolean moving = database.moves.isActive();
+            if (!moving
+                    || (!monitor.unlinks.isDeferring() && ++roundCount % ROUNDS_PER_FLUSH == 0)
+                    || hasUrgentRange()) {
+                flushDeletions();
+            }
+            List<KeyRange> ranges = unlinkFiles();
+            long byteCount =
+                    ranges.stream().mapToLong(database::estimateTableBytes).sum();
             if (!errors.isDiskFull()) {
-                compactGarbage();
+                boolean due = !moving
+                        || monitor.isSpaceLow()
+                        || byteCount
+                                > MAX_DEFERRED_FREE_SHARE * monitor.getUsage().freeBytes();
+                reclaimRanges(
+                        ranges.stream().filter(range -> due || isUrgent(range)).toList());
+                limitRangeCount();
             }
         } catch (RocksDBException e) {
             errors.handleError(e);
-        } finally {
-            monitor.setReclaiming(false);
         }
-        threads.reclaimer.schedule(
-                Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())), this::runRound);
     }
 
-    private void unlinkFiles() throws RocksDBException {
+    private void flushDeletions() {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         threads.writer.submit(() -> {
             if (deletedRanges.hasRangeAbove(flusher.getDurableSequence())) {
@@ -92,97 +95,91 @@ final class Reclaimer {
             }
         });
         threads.awaitResult(durable);
-        callOnWriter(() -> {
-            deletedRanges.unlinkFiles(flusher.getDurableSequence());
+    }
+
+    private List<KeyRange> unlinkFiles() throws RocksDBException, IOException {
+        return threads.callOnWriter(() -> deletedRanges.unlinkFiles(flusher.getDurableSequence()));
+    }
+
+    private void reclaimRanges(List<KeyRange> ranges) throws RocksDBException, IOException {
+        if (ranges.isEmpty()) {
+            return;
+        }
+        RangeMap<Boolean> rangeMap = new RangeMap<>();
+        ranges.forEach(range -> rangeMap.put(range, true));
+        List<KeyRange> splitRanges = new ArrayList<>(ranges);
+        for (LiveTable table : database.listTables()) {
+            if (table.level() > 0 && !splitTable(table, rangeMap)) {
+                splitRanges.removeIf(table.range()::overlaps);
+            }
+        }
+        for (KeyRange range : splitRanges) {
+            retireRange(range);
+            if (isUrgent(range)) {
+                compactions.compactRange(range);
+            }
+        }
+    }
+
+    /** Splits {@code table} if enough of it lies within {@code ranges}. Returns false if the next round must look
+     * again, because another compaction may have taken the file or its pieces. */
+    private boolean splitTable(LiveTable table, RangeMap<Boolean> ranges) throws RocksDBException, IOException {
+        long pieceBytes = database.sizes.getTableFileBytes() / PIECES_PER_FILE;
+        if (ranges.listOverlapping(table.range()).stream()
+                .noneMatch(
+                        entry -> estimateOverlapBytes(table, entry.range()) >= MIN_DELETED_PIECE_COUNT * pieceBytes)) {
+            return true;
+        }
+        monitor.beginReclaiming();
+        try {
+            int pieceCount = compactions.rewriteTables(List.of(table), pieceBytes);
+            unlinkFiles();
+            return pieceCount == 1;
+        } finally {
+            monitor.endReclaiming();
+        }
+    }
+
+    private double estimateOverlapBytes(LiveTable table, KeyRange range) {
+        return (double) table.byteCount()
+                * database.estimateTableBytes(table.range().intersect(range))
+                / Math.max(1, database.estimateTableBytes(table.range()));
+    }
+
+    /** Retires the smallest ranges, also if a snapshot needs them, so that a large one can always be added. */
+    private void limitRangeCount() throws RocksDBException, IOException {
+        List<SizedRange> ranges = sortBySize(deletedRanges.getPublishedRanges().listEntries().stream()
+                .map(RangeMap.Entry::range)
+                .toList());
+        monitor.unlinks.setDeletedRangeBytes(
+                ranges.stream().mapToLong(SizedRange::byteCount).sum());
+        for (int index = 0; index < ranges.size() - MAX_DEFERRED_RANGE_COUNT; index++) {
+            retireRange(ranges.get(index).range());
+        }
+    }
+
+    private void retireRange(KeyRange range) throws RocksDBException, IOException {
+        threads.callOnWriter(() -> {
+            writer.retireRange(range);
             return true;
         });
     }
 
-    private void compactGarbage() throws RocksDBException {
-        List<RangeMap.Entry<DeletedRanges.Deletion>> ranges = callOnWriter(deletedRanges::listCompactableRanges);
-        long unlinkSequence = ranges.stream()
-                .mapToLong(entry -> entry.value().unlinkSequence())
-                .reduce(lastUnlinkSequence, Math::max);
-        quietRoundCount = unlinkSequence > lastUnlinkSequence ? 0 : quietRoundCount + 1;
-        lastUnlinkSequence = unlinkSequence;
-        boolean isDue = quietRoundCount >= MIN_QUIET_ROUND_COUNT || monitor.isSpaceLow() || holdsMuchSpace(ranges);
-        for (RangeMap.Entry<DeletedRanges.Deletion> entry : ranges) {
-            if (isDue || spansTablePrefixes(entry.range())) {
-                compactLargeRange(entry);
-                if (isRoundOver()) {
-                    return;
-                }
-            }
-        }
-        callOnWriter(deletedRanges::takeSmallRanges).forEach(garbage::add);
-        for (KeyRange span = garbage.takeSpan(); span != null; span = isRoundOver() ? null : garbage.takeSpan()) {
-            compactRange(span, rangeOptions);
-        }
-        for (KeyRange slice = fullCompaction.takeSlice();
-                slice != null;
-                slice = isRoundOver() ? null : fullCompaction.takeSlice()) {
-            compactRange(slice, sliceOptions);
-        }
+    private List<SizedRange> sortBySize(List<KeyRange> ranges) {
+        return ranges.stream()
+                .map(range -> new SizedRange(range, database.estimateTableBytes(range)))
+                .sorted(Comparator.comparingLong(SizedRange::byteCount))
+                .toList();
     }
 
-    private boolean holdsMuchSpace(List<RangeMap.Entry<DeletedRanges.Deletion>> ranges) {
-        return ranges.size() > MAX_DEFERRED_RANGE_COUNT
-                || ranges.stream()
-                                .mapToLong(entry -> database.estimateTableBytes(entry.range()))
-                                .sum()
-                        > MAX_DEFERRED_FREE_SHARE * monitor.getUsage().freeBytes();
+    private boolean hasUrgentRange() {
+        return deletedRanges.getPublishedRanges().listEntries().stream().anyMatch(entry -> isUrgent(entry.range()));
     }
 
-    private void compactLargeRange(RangeMap.Entry<DeletedRanges.Deletion> entry) throws RocksDBException {
-        long byteCount = database.estimateTableBytes(entry.range());
-        boolean compacts = spansTablePrefixes(entry.range()) || garbage.isWorthCompacting(byteCount);
-        if (!compacts) {
-            garbage.add(new GarbageMap.Garbage(entry.range(), byteCount));
-        }
-        boolean succeeded = !compacts || compactRange(entry.range(), rangeOptions);
-        threads.writer.submit(() -> deletedRanges.finishRange(entry, succeeded));
-    }
-
-    /** Such a range is filled again by ingestions, which would stay above its tombstone and be rewritten. */
-    private static boolean spansTablePrefixes(KeyRange range) {
+    /** A whole replica may be filled again by ingestions, which would stay above its remains and be rewritten. */
+    private static boolean isUrgent(KeyRange range) {
         return !StoreSnapshot.haveSameTablePrefix(range.start(), range.end());
     }
 
-    private boolean compactRange(KeyRange range, CompactRangeOptions options) throws RocksDBException {
-        monitor.setReclaiming(true);
-        try {
-            database.rocks.compactRange(database.rocks.getDefaultColumnFamily(), range.start(), range.end(), options);
-            return true;
-        } catch (RocksDBException e) {
-            errors.handleError(e);
-            return false;
-        }
-    }
-
-    private boolean isRoundOver() {
-        return System.nanoTime() - deadlineNs > 0;
-    }
-
-    private <T> T callOnWriter(Call<T> call) throws RocksDBException {
-        CompletableFuture<Call<T>> outcome = new CompletableFuture<>();
-        threads.writer.submit(() -> {
-            try {
-                T result = call.run();
-                outcome.complete(() -> result);
-            } catch (RocksDBException e) {
-                outcome.complete(() -> {
-                    throw e;
-                });
-            }
-        });
-        return threads.awaitResult(outcome).run();
-    }
-
-    private CompactRangeOptions createOptions() {
-        return database.instance.registerResource(new CompactRangeOptions()).setAllowWriteStall(true);
-    }
-
-    private interface Call<T> {
-        T run() throws RocksDBException;
-    }
+    private record SizedRange(KeyRange range, long byteCount) {}
 }

@@ -86,6 +86,7 @@ final class RocksSnapshot implements StoreSnapshot {
         List<KeyRange> checkedRanges = checkRanges(ranges);
         boolean hasSpace = context.tableFiles()
                 .hasTemporarySpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
+        context.database().moves.recordActivity();
         submitCall(context.threads().exporters, () -> {}, () -> {
             TableExport export =
                     hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.FAILED;

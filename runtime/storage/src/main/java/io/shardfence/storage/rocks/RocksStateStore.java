@@ -44,11 +44,22 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
     public RocksStateStore(Path directory, StateStoreOptions options, Executor logicExecutor) {
-        this(directory, options, logicExecutor, StoreDisk.forDirectory(directory), Reclaimer.ROUND_INTERVAL_MS);
+        this(
+                directory,
+                options,
+                logicExecutor,
+                StoreDisk.forDirectory(directory),
+                Reclaimer.ROUND_INTERVAL_MS,
+                new MoveActivity(MoveActivity.IDLE_TIMEOUT_MS));
     }
 
     RocksStateStore(
-            Path directory, StateStoreOptions options, Executor logicExecutor, StoreDisk disk, long reclaimIntervalMs) {
+            Path directory,
+            StateStoreOptions options,
+            Executor logicExecutor,
+            StoreDisk disk,
+            long reclaimIntervalMs,
+            MoveActivity moves) {
         tableFiles = new DiskTableFiles(
                 directory.resolve("tables"), logicExecutor, () -> getDiskUsage().getMarginBytes());
         RocksInstance instance = new RocksInstance(directory);
@@ -62,6 +73,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     sizes,
                     options.partitionsTables(),
                     disk.supportsDirectIo(),
+                    moves,
                     instance,
                     errors.createListener(threads.monitor::submit));
             openedDatabase.complete(database.rocks);
@@ -77,9 +89,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         }
         flusher = new Flusher(database, threads, deletedRanges);
         writer = new StoreWriter(database, threads, flusher, deletedRanges, monitor, errors);
-        reader = new PointReader(database, threads, errors);
+        reader = new PointReader(database, threads, errors, deletedRanges);
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
-        new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, reclaimIntervalMs).start();
+        startReclamation(reclaimIntervalMs);
         threads.writer.submit(this::pollFlusher);
     }
 
@@ -106,13 +118,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         if (range.isEmpty()) {
             return;
         }
-        SortedOverlay sortedOverlay = new SortedOverlay(range);
-        overlay.forEachWrite(write -> {
-            if (!(write instanceof Ingestion ingestion) || ingestion.awaitIfOverlapping(range, threads)) {
-                sortedOverlay.apply(write);
-            }
-        });
-        try (RowCursor cursor = new RowCursor(database.rocks, new ReadOptions(), range, sortedOverlay)) {
+        try (RowCursor cursor = openCursor(range)) {
             byte[] key = cursor.advance();
             while (key != null && visitor.visit(key, cursor.getValue())) {
                 key = cursor.advance();
@@ -236,6 +242,42 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         }
     }
 
+    StateDatabase getDatabase() {
+        return database;
+    }
+
+    private void startReclamation(long intervalMs) {
+        ManualCompactions compactions = new ManualCompactions(database, errors, monitor);
+        Reclaimer reclaimer =
+                new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, writer, compactions);
+        threads.reclaimer.repeatInBackground(intervalMs, reclaimer::runRound);
+        GarbageCompactor compactor = new GarbageCompactor(
+                database, monitor, new GarbageSampler(database, threads, deletedRanges), compactions);
+        SmallFileMerger merger = new SmallFileMerger(database, compactions);
+        threads.compactor.repeatInBackground(intervalMs, () -> {
+            if (!errors.isDiskFull()) {
+                errors.runReportingCorruption(compactor::runRound, () -> {});
+                merger.runRound();
+            }
+        });
+    }
+
+    private RowCursor openCursor(KeyRange range) {
+        while (true) {
+            RangeMap<Long> ranges = deletedRanges.getPublishedRanges();
+            SortedOverlay sortedOverlay = new SortedOverlay(range, ranges);
+            overlay.forEachWrite(write -> {
+                if (!(write instanceof Ingestion ingestion) || ingestion.awaitIfOverlapping(range, threads)) {
+                    sortedOverlay.apply(write);
+                }
+            });
+            // Otherwise a batch that changed the ranges may have left the overlay already.
+            if (deletedRanges.isCurrent(ranges)) {
+                return new RowCursor(database.rocks, new ReadOptions(), range, sortedOverlay);
+            }
+        }
+    }
+
     /** A flush that RocksDB started by itself may fail too, and only the flusher repeats it. */
     private void pollFlusher() throws RocksDBException {
         flusher.poll();
@@ -248,6 +290,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     private void submitAfterWrites(StoreThreads.Task task) {
+        writer.setBacklogged(2 * overlay.getCommittedByteCount() >= database.sizes.getOverlayBytes()
+                || 2 * overlay.getCommittedBatchCount() >= MAX_WAITING_BATCH_COUNT);
         List<Write> writes = overlay.takeNewWrites();
         threads.writer.submit(() -> {
             writer.stageWrites(writes);

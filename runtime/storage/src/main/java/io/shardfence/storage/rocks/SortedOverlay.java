@@ -16,6 +16,12 @@ final class SortedOverlay {
         this.range = range;
     }
 
+    /** Begins with the deletion of {@code deletedRanges}. */
+    SortedOverlay(KeyRange range, RangeMap<?> deletedRanges) {
+        this(range);
+        deletedRanges.listOverlapping(range).forEach(entry -> deleteRange(entry.range()));
+    }
+
     /** The database must have an ingestion that overlaps the range. */
     void apply(Write write) {
         if (write instanceof Write.Point point) {

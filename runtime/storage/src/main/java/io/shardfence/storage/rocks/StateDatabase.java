@@ -3,7 +3,11 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
@@ -21,6 +25,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.Range;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -40,8 +45,11 @@ final class StateDatabase {
     static final int LAST_LEVEL = 6;
     static final long READAHEAD_BYTES = 512 << 10;
 
-    /** Level 0 is compacted at this many full memtables, or this many files of any size. */
+    /** Level 0 is compacted at this many full memtables, or this many bytes, or this many files of any size. */
     private static final int LEVEL0_MEMTABLE_COUNT = 4;
+
+    /** Also the size of the base level. Ingestions wait for a compaction of the two, so it must be short. */
+    private static final long MAX_LEVEL0_BYTES = 32 << 20;
 
     private static final int LEVEL0_FILE_COUNT = 10;
     /** A negative level skips entropy coding, which is a third of the cost of exporting incompressible rows. */
@@ -54,6 +62,8 @@ final class StateDatabase {
     private static final long INITIAL_BYTES_PER_SECOND = 64 << 20;
     private static final long TRUNCATION_STEP_BYTES = 4 << 20;
     private static final double MAX_TRASH_RATIO = 1000;
+    private static final int MAX_SKIPPED_KEY_COUNT = 2_048;
+    private static final ByteBuffer EMPTY_BUFFER = ByteBuffer.allocateDirect(0);
 
     final Path directory;
     final StoreSizes sizes;
@@ -62,6 +72,8 @@ final class StateDatabase {
     final SstFileManager fileManager;
     final EnvOptions exportOptions;
     final WriteOptions writeOptions;
+    final MoveActivity moves;
+    final Level0Compactions level0Compactions;
     final RocksDB rocks;
 
     StateDatabase(
@@ -69,11 +81,14 @@ final class StateDatabase {
             StoreSizes sizes,
             boolean partitionsTables,
             boolean directIo,
+            MoveActivity moves,
             RocksInstance instance,
             AbstractEventListener listener) {
         this.directory = directory;
         this.sizes = sizes;
+        this.moves = moves;
         this.instance = instance;
+        level0Compactions = instance.registerResource(new Level0Compactions());
         rateLimiter = instance.registerResource(new RateLimiter(INITIAL_BYTES_PER_SECOND, RATE_REFILL_PERIOD_US));
         try {
             fileManager = instance.registerResource(new SstFileManager(
@@ -108,7 +123,7 @@ final class StateDatabase {
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
-                .setListeners(List.of(instance.registerResource(listener)));
+                .setListeners(List.of(instance.registerResource(listener), level0Compactions));
         rocks = instance.openDatabase();
         checkTableFiles();
     }
@@ -133,6 +148,40 @@ final class StateDatabase {
                 && (status.getCode() == Status.Code.Corruption
                         || (status.getCode() == Status.Code.IOError
                                 && String.valueOf(status.getState()).contains("While pread")));
+    }
+
+    static boolean hasCode(RocksDBException error, Status.Code code) {
+        return error.getStatus() != null && error.getStatus().getCode() == code;
+    }
+
+    /** Returns the table files by level, and by key within a level. */
+    List<LiveTable> listTables() {
+        return rocks.getLiveFilesMetaData().stream()
+                .map(LiveTable::new)
+                .sorted(Comparator.comparingInt(LiveTable::level)
+                        .thenComparing(table -> table.range().start(), Arrays::compareUnsigned))
+                .toList();
+    }
+
+    /** Returns all keys of {@code range} under {@code overlay}, or null if its rows exceed a limit or cannot be read. */
+    @Nullable
+    List<byte[]> listFewKeys(KeyRange range, SortedOverlay overlay, int maxRowCount, long maxBytes) {
+        ReadOptions options = new ReadOptions().setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT);
+        try (RowCursor cursor = new RowCursor(rocks, options, range, overlay)) {
+            List<byte[]> keys = new ArrayList<>();
+            long byteCount = 0;
+            for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
+                keys.add(key);
+                byteCount += key.length + cursor.copyValue(EMPTY_BUFFER);
+                if (keys.size() > maxRowCount || byteCount > maxBytes) {
+                    return null;
+                }
+            }
+            return keys;
+        } catch (RocksDBException e) {
+            // Too many tombstones, or damage that deleting the range removes.
+            return null;
+        }
     }
 
     /** Returns the compressed size of {@code range} in the table files, including deleted and overwritten rows. */
@@ -175,10 +224,12 @@ final class StateDatabase {
     private void configureCompaction(Options options) {
         options.setLevelCompactionDynamicLevelBytes(true)
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
-                .setMaxBytesForLevelBase(LEVEL0_MEMTABLE_COUNT * sizes.getMemtableBytes())
+                .setMaxBytesForLevelBase(Math.min(MAX_LEVEL0_BYTES, LEVEL0_MEMTABLE_COUNT * sizes.getMemtableBytes()))
                 .setTargetFileSizeBase(sizes.getTableFileBytes())
                 .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes());
         setThreadCounts(options);
+        // Nice 19. Flushes keep their priority, because writes and copies wait for them.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     }
 
     /** With {@code max_background_jobs}, one in four threads flushes, and a second compaction waits for a stall. */

@@ -38,9 +38,9 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
         return memoryBudgetBytes - getOverlayBytes() - 2 * getMemtableBytes() - getOpenFileCount() * OPEN_FILE_BYTES;
     }
 
-    /** Half of a full chunk: reclaiming a chunk rewrites the file at each of its ends. */
+    /** Reclaiming a chunk rewrites the file at each of its ends, and a copy's files of 16 MiB must count as full enough. */
     long getTableFileBytes() {
-        return Math.max(MIB, Math.min(diskCapacityBytes / 512, 32 * MIB));
+        return Math.max(MIB, Math.min(diskCapacityBytes / 512, 24 * MIB));
     }
 
     /**

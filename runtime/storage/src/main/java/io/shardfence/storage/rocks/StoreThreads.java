@@ -33,6 +33,7 @@ final class StoreThreads {
     final Pool pageReaders = new Pool("page", PAGE_THREAD_COUNT);
     final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT);
     final Pool reclaimer = new Pool("reclaim", 1);
+    final Pool compactor = new Pool("compact", 1);
     final Pool monitor = new Pool("monitor", 1);
 
     private final RocksInstance instance;
@@ -78,6 +79,22 @@ final class StoreThreads {
         }
     }
 
+    /** Runs {@code call} on the writer thread and waits for it. A RocksDB error is thrown here, and stops nothing. */
+    <T> T callOnWriter(Call<T> call) throws RocksDBException, IOException {
+        CompletableFuture<Call<T>> outcome = new CompletableFuture<>();
+        writer.submit(() -> {
+            try {
+                T result = call.run();
+                outcome.complete(() -> result);
+            } catch (RocksDBException e) {
+                outcome.complete(() -> {
+                    throw e;
+                });
+            }
+        });
+        return awaitResult(outcome).run();
+    }
+
     void sleep(long durationMs) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(durationMs));
         checkRunning();
@@ -95,7 +112,7 @@ final class StoreThreads {
     /** Discards the queued tasks, runs {@code cancellation}, and waits for the running tasks. */
     void close(Runnable cancellation) {
         closed = true;
-        List<Pool> pools = List.of(writer, readers, pageReaders, exporters, reclaimer, monitor);
+        List<Pool> pools = List.of(writer, readers, pageReaders, exporters, reclaimer, compactor, monitor);
         pools.forEach(pool -> pool.executor.shutdownNow());
         cancellation.run();
         try {
@@ -110,6 +127,10 @@ final class StoreThreads {
 
     interface Task {
         void run() throws RocksDBException, IOException;
+    }
+
+    interface Call<T> {
+        T run() throws RocksDBException, IOException;
     }
 
     final class Pool {
@@ -147,6 +168,16 @@ final class StoreThreads {
         void schedule(long delayMs, Task task) {
             CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run)
                     .execute(() -> submit(task));
+        }
+
+        /** Runs {@code task} at the lowest priority, and again {@code intervalMs} after each run. */
+        @SuppressWarnings("ThreadPriorityCheck")
+        void repeatInBackground(long intervalMs, Task task) {
+            schedule(intervalMs, () -> {
+                Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+                task.run();
+                repeatInBackground(intervalMs, task);
+            });
         }
 
         int getQueuedTaskCount() {

@@ -2,27 +2,27 @@ package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /** Moves the overlay's writes into the database, a committed batch at a time. Only the writer thread uses it. */
 final class StoreWriter {
-    /** A range with more is deleted by a range tombstone. Each of those slows reads until it is compacted. */
+    /** A range with more joins the {@link DeletedRanges}, whose count is limited. */
     private static final int MAX_POINT_DELETED_ROW_COUNT = 128;
 
     private static final int MAX_POINT_DELETED_BYTES = 256 << 10;
     private static final long RETRY_INTERVAL_MS = 250;
     private static final int MAX_UNLINK_ATTEMPT_COUNT = 20;
+    private static final long MAX_INGESTION_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
     private static final String INGESTION_LINK = "ingestion.link";
 
     private final StateDatabase database;
@@ -32,9 +32,10 @@ final class StoreWriter {
     private final BackgroundMonitor monitor;
     private final BackgroundErrors errors;
     private final IngestExternalFileOptions ingestionOptions;
-    private final ByteBuffer emptyBuffer = ByteBuffer.allocateDirect(0);
     /** The writes of the open batch that the database does not have. */
     private List<Write> stagedWrites = new ArrayList<>();
+
+    private volatile boolean backlogged;
 
     StoreWriter(
             StateDatabase database,
@@ -57,6 +58,19 @@ final class StoreWriter {
                 .setAllowBlockingFlush(false);
     }
 
+    /** Any thread may call it. While so many batches wait that writes may soon stall, no ingestion is delayed. */
+    void setBacklogged(boolean backlogged) {
+        this.backlogged = backlogged;
+    }
+
+    /** See {@link DeletedRanges}. It changes no visible row, so it may run within any batch. */
+    void retireRange(KeyRange range) throws RocksDBException, IOException {
+        try (WriteBatch batch = new WriteBatch()) {
+            deletedRanges.retireRange(batch, range);
+            retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
+        }
+    }
+
     void stageWrites(List<Write> writes) throws RocksDBException, IOException {
         for (Write write : writes) {
             if (write instanceof Ingestion ingestion) {
@@ -75,8 +89,7 @@ final class StoreWriter {
 
     /** Returns what a RocksDB snapshot that is taken now needs on top, to show {@code range} as the logic saw it. */
     SortedOverlay createOverlay(KeyRange range) {
-        SortedOverlay overlay = new SortedOverlay(range);
-        deletedRanges.listOverlapping(range).forEach(overlay::deleteRange);
+        SortedOverlay overlay = new SortedOverlay(range, deletedRanges.getPublishedRanges());
         stagedWrites.forEach(overlay::apply);
         return overlay;
     }
@@ -85,7 +98,7 @@ final class StoreWriter {
     private void unlinkCorruptFiles() throws RocksDBException {
         for (int attempt = 0;
                 attempt < MAX_UNLINK_ATTEMPT_COUNT
-                        && errors.listCorruptRanges().stream().anyMatch(deletedRanges::scheduleUnlink);
+                        && errors.listCorruptRanges().stream().anyMatch(deletedRanges::isUnlinkable);
                 attempt++) {
             // RocksDB skips a file while a compaction is trying to read it.
             threads.sleep(attempt == 0 ? 0 : RETRY_INTERVAL_MS);
@@ -116,9 +129,8 @@ final class StoreWriter {
                 addRangeDeletion(batch, range);
             }
             addPoints(batch, points);
-            deletedRanges.addRecordIfChanged(batch);
             monitor.recordWrite(batch.getDataSize());
-            retryWhileDiskIsFull(() -> database.rocks.write(database.writeOptions, batch));
+            retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
         }
     }
 
@@ -137,47 +149,27 @@ final class StoreWriter {
             previous = point;
             if (point.value() == null) {
                 batch.delete(point.key());
-                deletedRanges.countPointDeletion();
             } else {
+                deletedRanges.excludeKey(batch, point.key());
                 batch.put(point.key(), point.value());
-                deletedRanges.excludeKey(point.key());
             }
         }
     }
 
     private void addRangeDeletion(WriteBatch batch, KeyRange range) throws RocksDBException {
-        List<byte[]> keys = new ArrayList<>();
-        long byteCount = listFewKeys(range, keys);
-        if (byteCount < 0) {
-            batch.deleteRange(range.start(), range.end());
-            deletedRanges.addLargeRange(range);
-        } else if (!keys.isEmpty()) {
+        List<byte[]> keys = database.listFewKeys(
+                range,
+                new SortedOverlay(range, deletedRanges.getPublishedRanges()),
+                MAX_POINT_DELETED_ROW_COUNT,
+                MAX_POINT_DELETED_BYTES);
+        if (keys == null) {
+            deletedRanges.deleteRange(batch, range);
+        } else {
             for (byte[] key : keys) {
                 batch.delete(key);
             }
-            deletedRanges.addSmallRange(range, byteCount);
         }
-    }
-
-    /** Adds all keys of {@code range} and returns the size of its rows, or returns -1 if it is too large or damaged. */
-    private long listFewKeys(KeyRange range, List<byte[]> keys) throws RocksDBException {
-        ReadOptions options = new ReadOptions().setMaxSkippableInternalKeys(16L * MAX_POINT_DELETED_ROW_COUNT);
-        try (RowCursor cursor = new RowCursor(database.rocks, options, range, new SortedOverlay(range))) {
-            long byteCount = 0;
-            for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
-                keys.add(key);
-                byteCount += key.length + cursor.copyValue(emptyBuffer);
-                if (keys.size() > MAX_POINT_DELETED_ROW_COUNT || byteCount > MAX_POINT_DELETED_BYTES) {
-                    return -1;
-                }
-            }
-            return byteCount;
-        } catch (RocksDBException e) {
-            if (StateDatabase.isCorruption(e.getStatus()) || hasCode(e, Status.Code.Incomplete)) {
-                return -1;
-            }
-            throw e;
-        }
+        database.moves.recordActivity();
     }
 
     /** An ingestion cannot be part of a batch, so it precedes its batch, together with the earlier writes of its range. */
@@ -189,12 +181,18 @@ final class StoreWriter {
         }
         // A file that overlaps others goes to level 0.
         awaitCompaction();
-        deletedRanges.excludeRange(range);
+        retireRange(range);
+        if (deletedRanges.isDeletedAfterCrash(range, flusher.getDurableSequence())) {
+            flusher.flushAndWait();
+        }
+        awaitLevel0Compaction();
+        database.moves.recordActivity();
+        monitor.recordIngestion(ingestion.getPath().toFile().length());
         retryWhileDiskIsFull(() -> {
             try {
                 ingestLink(ingestion.getPath());
             } catch (RocksDBException e) {
-                if (!hasCode(e, Status.Code.InvalidArgument)) {
+                if (!StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
                     throw e;
                 }
                 // The memtable overlaps the file.
@@ -203,6 +201,16 @@ final class StoreWriter {
             }
         });
         ingestion.complete();
+    }
+
+    private void awaitLevel0Compaction() throws RocksDBException {
+        long deadlineNs = System.nanoTime() + MAX_INGESTION_DELAY_NS;
+        while (database.level0Compactions.isRunning() && !backlogged && System.nanoTime() - deadlineNs < 0) {
+            database.moves.recordActivity();
+            monitor.setIngestionWaiting(true);
+            flusher.waitBriefly();
+        }
+        monitor.setIngestionWaiting(false);
     }
 
     /** RocksDB removes the name that it is given, and the file's owner still needs its own. */
@@ -257,9 +265,5 @@ final class StoreWriter {
     /** Java reports the error number only as text in the user's language. */
     private static boolean isDiskFull(Path directory) {
         return directory.toFile().exists() && directory.toFile().getUsableSpace() < 1 << 20;
-    }
-
-    private static boolean hasCode(RocksDBException error, Status.Code code) {
-        return error.getStatus() != null && error.getStatus().getCode() == code;
     }
 }

@@ -2,6 +2,7 @@ package io.shardfence.storage.rocks;
 
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Opens stores that take their disk for a small one, so that a few MiB make several files and levels. */
@@ -19,6 +20,16 @@ public final class SmallStores {
     }
 
     static RocksStateStore open(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
+        return open(dataDirectory, logicExecutor, freeBytes, 2 * RECLAIM_INTERVAL_MS);
+    }
+
+    /** After its first ingestion, moves seem to run for a day. */
+    static RocksStateStore openWithEndlessMoves(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
+        return open(dataDirectory, logicExecutor, freeBytes, TimeUnit.DAYS.toMillis(1));
+    }
+
+    private static RocksStateStore open(
+            Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes, long moveTimeoutMs) {
         StoreDisk disk = new StoreDisk() {
             @Override
             public long getCapacityBytes() {
@@ -41,6 +52,7 @@ public final class SmallStores {
                 new StateStoreOptions(MEMORY_BUDGET_BYTES, true),
                 logicExecutor,
                 disk,
-                RECLAIM_INTERVAL_MS);
+                RECLAIM_INTERVAL_MS,
+                new MoveActivity(moveTimeoutMs));
     }
 }

@@ -8,11 +8,15 @@ import io.shardfence.protocol.env.StoreSnapshot;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpaceReclamationTest {
     private static final int ROW_COUNT = 12_000;
@@ -82,6 +86,27 @@ class SpaceReclamationTest {
     }
 
     @Test
+    void noReadFindsADeletedRowThatASnapshotKeepsOnTheDisk() {
+        byte[] key = StoreDriver.createKey(0, 5_000);
+        assertThat(driver.readValue(key)).isNotNull();
+        driver.store.openSnapshot(ALL_ROWS);
+
+        driver.deleteRange(CHUNK);
+        driver.flush();
+
+        assertThat(driver.store.get(key)).isNull();
+        assertThat(driver.readValue(key)).isNull();
+        assertThat(driver.countRows(CHUNK)).isZero();
+        assertThat(driver.exportRows(CHUNK, 1).table()).isNull();
+        // After so many cached rows a reader thread gets the last key, and reads only whether it exists.
+        List<byte[]> keys = Stream.concat(Stream.generate(ALL_ROWS::start).limit(5_000), Stream.of(key))
+                .toList();
+        assertThat(driver.readValue(ALL_ROWS.start())).isNotNull();
+        List<byte[]> values = driver.waitForResult(onValues -> driver.store.read(keys, 0, onValues));
+        assertThat(values).last().isNull();
+    }
+
+    @Test
     void deletionThatASnapshotDelayedComesBackAfterACrash() {
         driver.store.openSnapshot(ALL_ROWS);
         driver.deleteRange(CHUNK);
@@ -144,6 +169,107 @@ class SpaceReclamationTest {
         assertThat(driver.countRows(CHUNK)).isEqualTo(CHUNK_ROW_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedOrShrunkRowsComeBackOnAnEmptyDisk(boolean overwrites) {
+        shrinkThreeQuarters(overwrites);
+
+        waitForReclaimedRows(ROW_COUNT * 3 / 4);
+
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(overwrites ? ROW_COUNT : ROW_COUNT / 4);
+    }
+
+    @Test
+    void fewLargeRowsAmongManySmallOnesComeBackAfterARestart() {
+        Random random = new Random(1);
+        for (int row = 0; row < 20_000; row++) {
+            byte[] value = new byte[row % 500 == 0 ? 200_000 : 10];
+            random.nextBytes(value);
+            driver.putRow(StoreDriver.createKey(1, row), value);
+        }
+        driver.flush();
+        driver.store.openSnapshot(StoreDriver.createRange(1, 0, 20_000));
+        for (int row = 0; row < 20_000; row += 500) {
+            driver.store.delete(StoreDriver.createKey(1, row));
+        }
+        driver.flush();
+
+        restart();
+
+        driver.pollUntil(() -> driver.sumTableBytes() <= LOADED_BYTES + 1_500_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void versionsThatReachedTheLastLevelUnderASnapshotComeBackOnceItCloses(boolean overwrites) {
+        try (StoreSnapshot unused = driver.store.openSnapshot(ALL_ROWS)) {
+            shrinkThreeQuarters(overwrites);
+            driver.flush();
+            driver.compactAllLevels();
+            assertThat(driver.sumTableBytes()).isGreaterThan(ROW_COUNT * ROW_BYTES);
+        }
+
+        waitForReclaimedRows(ROW_COUNT * 3 / 4);
+    }
+
+    @Test
+    void snapshotOfAnotherRangeDoesNotPinChunksThatShareTheirFiles() {
+        KeyRange pinnedRows = StoreDriver.createRange(0, 0, 1_550);
+        try (StoreSnapshot snapshot = driver.store.openSnapshot(pinnedRows)) {
+            for (int row = 1_550; row < 11_000; row += 1_000) {
+                driver.deleteRange(StoreDriver.createRange(0, row, row + 900));
+            }
+            driver.store.commit();
+
+            waitForReclaimedRows(10 * 900);
+
+            StorePage page = driver.waitForResult(
+                    onPage -> snapshot.readPage(List.of(pinnedRows), ROW_COUNT, Integer.MAX_VALUE, onPage));
+            assertThat(page.keys()).hasSize(1_550);
+        }
+    }
+
+    @Test
+    void moreRangesThanTheStoreTracksComeBackAfterALongSnapshot() {
+        int rangeCount = 3_000;
+        int rowCount = rangeCount * 131;
+        Random random = new Random(1);
+        for (int row = 0; row < rowCount; row++) {
+            byte[] value = new byte[16];
+            random.nextBytes(value);
+            driver.putRow(StoreDriver.createKey(1, row), value);
+        }
+        driver.flush();
+        try (StoreSnapshot unused = driver.store.openSnapshot(StoreDriver.createRange(1, 0, rowCount))) {
+            for (int row = 0; row < rowCount; row += 131) {
+                driver.deleteRange(StoreDriver.createRange(1, row, row + 130));
+            }
+            driver.flush();
+            driver.compactAllLevels();
+        }
+
+        // A row takes about 32 bytes.
+        driver.pollUntil(() -> driver.sumTableBytes() <= LOADED_BYTES + rowCount * 3L);
+
+        assertThat(driver.countRows(StoreDriver.createRange(1, 0, rowCount))).isEqualTo(rangeCount);
+    }
+
+    @Test
+    void moreWritesToADeletedRangeThanTheStoreTracksRestoreNoOtherRow() {
+        driver.store.openSnapshot(ALL_ROWS);
+        driver.deleteRange(ALL_ROWS);
+        for (int row = 0; row < ROW_COUNT; row += 4) {
+            driver.store.put(StoreDriver.createKey(0, row), new byte[1]);
+        }
+        driver.flush();
+
+        restart();
+
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(ROW_COUNT / 4);
+        waitForReclaimedRows(ROW_COUNT);
+        assertThat(driver.countRows(ALL_ROWS)).isEqualTo(ROW_COUNT / 4);
+    }
+
     @Test
     void nearlyFullDiskRecoversAfterPointDeletions() {
         driver.close();
@@ -195,6 +321,17 @@ class SpaceReclamationTest {
             assertThat(sizes.getMaxLevel0CompactionBytes(0) + sizes.getOverlayBytes() + 2 * sizes.getMemtableBytes())
                     .isLessThan(sizes.getReserveBytes(capacityBytes * 8 / 10));
         }
+    }
+
+    private void shrinkThreeQuarters(boolean overwrites) {
+        for (int row = 0; row < ROW_COUNT; row++) {
+            if (row % 4 != 0 && overwrites) {
+                driver.store.put(StoreDriver.createKey(0, row), new byte[1]);
+            } else if (row % 4 != 0) {
+                driver.store.delete(StoreDriver.createKey(0, row));
+            }
+        }
+        driver.store.commit();
     }
 
     private void restart() {

@@ -3,11 +3,16 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -17,14 +22,21 @@ import java.util.stream.LongStream;
 final class StateStoreBenchmark {
     private static final int ROWS_PER_MIB = 1 << 10;
     private static final int CHUNK_ROW_COUNT = 64 * ROWS_PER_MIB;
+    private static final int TABLE_ROW_COUNT = 16 * ROWS_PER_MIB;
+    private static final double MOVED_ROWS_PER_SECOND = 100 * ROWS_PER_MIB;
     private static final long MEMORY_BUDGET_BYTES = 256 << 20;
     private static final long COMMIT_INTERVAL_NS = 100_000_000;
     private static final int COMMITS_PER_FLUSH = 20;
+
+    /** Makes each flushed file span the copies, as on a server with several replicas. */
+    private static final byte[] LATER_REPLICA_KEY = {2, 0, 2};
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final StoreDriver driver;
     private final RocksStateStore store;
     private final long rowCount;
+    private final List<Long> unflushedTableIds = new ArrayList<>();
+    private long firstOwnedRow;
     private long writesPerSecond;
     private boolean skewed = true;
     private long nextCommitTimeNs = System.nanoTime();
@@ -60,6 +72,9 @@ final class StateStoreBenchmark {
             case "load" -> loadAndOverwrite();
             case "start" -> measureReads("uniform reads", () -> {});
             case "move" -> measureMoves();
+            case "copies" -> measureSmallCopies(true);
+            case "direct" -> measureSmallCopies(false);
+            case "delete" -> measurePointDeletions();
             case "reclaim" -> measureReclamation();
             case "tiny" -> measureTinyDeletions();
             case "fill" -> measureFullDisk();
@@ -79,34 +94,118 @@ final class StateStoreBenchmark {
             driver.putRow(StoreDriver.createKey(0, row), StoreDriver.createValue(row));
         }
         driver.flush();
-        driver.pollUntil(() -> store.getDiskUsage().compactionDebtBytes() == 0);
+        waitForStableFiles();
+        // As a node does while users write.
+        store.setBackgroundRate(0);
         System.out.printf("uniform overwrites of %d MiB: %s%n", rowCount / 8 / ROWS_PER_MIB, start.computeIncrease());
     }
 
+    /** Receives a copy of all rows, aborts it, and gives half of the rows away, each at 100 MiB/s beside writes. */
     private void measureMoves() {
         loadAndOverwrite();
-        writesPerSecond = 3_000;
-        ProcessCounters start = ProcessCounters.read();
-        runFor(20);
-        System.out.println("writes alone: " + start.computeIncrease());
-        start = ProcessCounters.read();
-        double exportCpuSeconds = 0;
-        for (long row = 0; row < rowCount; row += CHUNK_ROW_COUNT) {
-            ProcessCounters exportStart = ProcessCounters.read();
-            long tableId = driver.exportRows(StoreDriver.createRange(0, row, row + CHUNK_ROW_COUNT), 1)
-                    .table()
-                    .getId();
-            exportCpuSeconds += exportStart.computeIncrease().cpuSeconds();
-            store.ingestTable(tableId);
-            store.flush(() -> store.getTableFiles().delete(tableId));
-            runFor(0.4);
+        writesPerSecond = 1_500;
+        measurePhase("writes alone", () -> runFor(rowCount / MOVED_ROWS_PER_SECOND));
+        measurePhase("recipient", () -> {
+            // Four copies advance in turns.
+            for (long row = 0; row < rowCount; row += TABLE_ROW_COUNT) {
+                long startTimeNs = System.nanoTime();
+                copyRows(row, TABLE_ROW_COUNT, (int) (row / TABLE_ROW_COUNT % 4), 5);
+                runFor(TABLE_ROW_COUNT / MOVED_ROWS_PER_SECOND - (System.nanoTime() - startTimeNs) / 1e9);
+            }
+            releaseTables();
+        });
+        measureDeletion(
+                "abort",
+                IntStream.range(0, 4)
+                        .mapToObj(copyId -> StoreDriver.createRange(StoreDriver.getCopyStorageId(copyId), 0, rowCount))
+                        .toList(),
+                rowCount);
+        long expectedBytes = driver.sumTableBytes() - (long) (0.9 * rowCount / 2 * 1024);
+        measurePhase("donor", () -> {
+            for (long row = 0; row < rowCount / 2; row += CHUNK_ROW_COUNT) {
+                runFor(CHUNK_ROW_COUNT / MOVED_ROWS_PER_SECOND);
+                driver.deleteRange(StoreDriver.createRange(0, row, row + CHUNK_ROW_COUNT));
+                firstOwnedRow = row + CHUNK_ROW_COUNT;
+            }
+        });
+        measurePhase("until 90% is back", () -> runUntilTableBytes(expectedBytes));
+        System.out.printf("%d stalled and %d refused commits%n", stalledCount, refusedCount);
+    }
+
+    /** Stores the rows as copies of 1 MiB, or writes them directly, and then overwrites a twentieth of them. */
+    private void measureSmallCopies(boolean copies) {
+        int copyCount = (int) (rowCount / ROWS_PER_MIB);
+        driver.loadRows(0, copies ? ROWS_PER_MIB : rowCount);
+        for (int copyId = 0; copies && copyId < copyCount; copyId++) {
+            copyRows(0, ROWS_PER_MIB, copyId, 64);
         }
-        runFor(5);
-        ProcessCounters used = start.computeIncrease();
-        double movedGib = rowCount / 1024.0 / ROWS_PER_MIB;
+        releaseTables();
+        store.setBackgroundRate(1L << 32);
+        LongFunction<byte[]> createKey = row -> copies
+                ? StoreDriver.createKey(StoreDriver.getCopyStorageId((int) (row / ROWS_PER_MIB)), row % ROWS_PER_MIB)
+                : StoreDriver.createKey(0, row);
+        measurePhase("idle", this::waitForStableFiles);
+        measurePhase("overwrites", () -> {
+            for (long index = 0; index < rowCount / 20; index++) {
+                driver.putRow(createKey.apply(random.nextLong(rowCount)), StoreDriver.createValue(index));
+            }
+            driver.flush();
+            waitForStableFiles();
+        });
+        measurePhase(
+                "100,000 reads",
+                () -> random.longs(100_000, 0, rowCount)
+                        .forEach(row -> Objects.requireNonNull(driver.readValue(createKey.apply(row)))));
+    }
+
+    private void measurePointDeletions() {
+        loadAndOverwrite();
+        long expectedBytes = driver.sumTableBytes() - (long) (0.9 * 0.75 * rowCount * 1024);
+        measurePhase(
+                "three quarters deleted, until 90% is back",
+                () -> {
+                    for (long row = 0; row < rowCount; row++) {
+                        if (row % 4 != 0) {
+                            store.delete(StoreDriver.createKey(0, row));
+                            commitIfDue();
+                        }
+                    }
+                    runUntilTableBytes(expectedBytes);
+                });
+    }
+
+    private void copyRows(long firstRow, int copiedRowCount, int copyId, int tablesPerFlush) {
+        unflushedTableIds.add(driver.copyRows(
+                StoreDriver.createRange(0, firstRow, firstRow + copiedRowCount), StoreDriver.getCopyStorageId(copyId)));
+        if (unflushedTableIds.size() >= tablesPerFlush) {
+            releaseTables();
+        }
+    }
+
+    private void releaseTables() {
+        List<Long> tableIds = List.copyOf(unflushedTableIds);
+        unflushedTableIds.clear();
+        store.flush(() -> tableIds.forEach(store.getTableFiles()::delete));
+    }
+
+    private void waitForStableFiles() {
+        List<File> files;
+        do {
+            files = driver.listTableFiles();
+            runFor(4);
+        } while (!files.equals(driver.listTableFiles()));
+    }
+
+    private void measurePhase(String name, Runnable phase) {
+        ProcessCounters start = ProcessCounters.read();
+        long startBytes = driver.getBackgroundByteCount();
+        phase.run();
         System.out.printf(
-                "writes and moves: %s; %.2f device bytes for each moved byte; exports %.2f CPU-s/GiB%n",
-                used, used.writtenBytes() / movedGib / (1 << 30), exportCpuSeconds / movedGib);
+                "%s: %s, %d MiB flushed and compacted, %d table files%n",
+                name,
+                start.computeIncrease(),
+                (driver.getBackgroundByteCount() - startBytes) >> 20,
+                driver.listTableFiles().size());
     }
 
     private void measureReclamation() {
@@ -128,13 +227,16 @@ final class StateStoreBenchmark {
 
     private void measureDeletion(String name, List<KeyRange> ranges, long deletedRowCount) {
         long expectedBytes = driver.sumTableBytes() - (long) (0.9 * deletedRowCount * 1024);
-        ProcessCounters start = ProcessCounters.read();
         ranges.forEach(driver::deleteRange);
-        store.commit();
-        driver.pollUntil(() -> driver.sumTableBytes() <= expectedBytes);
-        System.out.printf("%s: 90%% back after %s", name, start.computeIncrease());
-        runFor(8);
-        System.out.printf("; 8 s later %s%n", start.computeIncrease());
+        measurePhase(name + ", until 90% is back", () -> runUntilTableBytes(expectedBytes));
+        measurePhase("the next 8 s", () -> runFor(8));
+    }
+
+    private void runUntilTableBytes(long expectedBytes) {
+        driver.pollUntil(() -> {
+            commitIfDue();
+            return driver.sumTableBytes() <= expectedBytes;
+        });
     }
 
     private void measureTinyDeletions() {
@@ -180,7 +282,7 @@ final class StateStoreBenchmark {
         writesPerSecond = 20 * ROWS_PER_MIB;
         skewed = false;
         ProcessCounters start = ProcessCounters.read();
-        runFor(90);
+        measurePhase("90 s", () -> runFor(90));
         DiskUsage usage = store.getDiskUsage();
         System.out.printf(
                 "overwrites: %s; of %d commits, %d stalled and %d refused; least free %.1f%%; %s%n",
@@ -228,9 +330,16 @@ final class StateStoreBenchmark {
             stalledCount++;
         } else {
             for (long index = 0; index < writesPerSecond * COMMIT_INTERVAL_NS / 1_000_000_000; index++) {
-                long row = skewed && random.nextBoolean() ? drawZipfRow(random, rowCount) : random.nextLong(rowCount);
+                long ownedRowCount = rowCount - firstOwnedRow;
+                long row = firstOwnedRow
+                        + (skewed && random.nextBoolean()
+                                ? drawZipfRow(random, ownedRowCount)
+                                : random.nextLong(ownedRowCount));
                 store.put(StoreDriver.createKey(0, row), StoreDriver.createValue(row));
             }
+        }
+        if (writesPerSecond > 0) {
+            store.put(LATER_REPLICA_KEY, LATER_REPLICA_KEY);
         }
         store.commit();
         if (commitCount % COMMITS_PER_FLUSH == 0) {

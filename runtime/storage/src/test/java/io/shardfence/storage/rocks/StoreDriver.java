@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /** Drives a store as a shard does, for tests and benchmarks. A row's value follows from its position. */
 final class StoreDriver implements AutoCloseable {
@@ -24,6 +25,7 @@ final class StoreDriver implements AutoCloseable {
     /** Positions are multiples of this, which leaves room for inserts. */
     static final long POSITION_STEP = 1 << 10;
 
+    private static final int KEY_PREFIX_BYTES = 9;
     private static final int SCRATCH_STORAGE_ID = 99;
     private static final long COMMIT_BYTES = 1 << 20;
 
@@ -37,15 +39,20 @@ final class StoreDriver implements AutoCloseable {
         store = opener.apply(dataDirectory, tasks);
     }
 
+    /** As in a shard, these share a table prefix. Each small storage id has its own. */
+    static int getCopyStorageId(int copyId) {
+        return Integer.MIN_VALUE | copyId;
+    }
+
     static byte[] createPrefix(int storageId) {
-        return ByteBuffer.allocate(StoreSnapshot.TABLE_PREFIX_BYTES)
+        return ByteBuffer.allocate(KEY_PREFIX_BYTES)
                 .put(new byte[] {2, 0, 1, 0, 'r'})
-                .putInt(storageId)
+                .putInt(storageId < 0 ? storageId : Integer.reverseBytes(storageId))
                 .array();
     }
 
     static byte[] createKey(int storageId, long row) {
-        return ByteBuffer.allocate(StoreSnapshot.TABLE_PREFIX_BYTES + 2 * Long.BYTES)
+        return ByteBuffer.allocate(KEY_PREFIX_BYTES + 2 * Long.BYTES)
                 .put(createPrefix(storageId))
                 .putLong(row * POSITION_STEP)
                 .putLong(row * 0x9e3779b97f4a7c15L)
@@ -89,6 +96,13 @@ final class StoreDriver implements AutoCloseable {
         deleteRange(scratchRange);
     }
 
+    /** Exports {@code range} and ingests it under {@code storageId}. Returns the id of the table file. */
+    long copyRows(KeyRange range, int storageId) {
+        long tableId = exportRows(range, storageId).table().getId();
+        store.ingestTable(tableId);
+        return tableId;
+    }
+
     void deleteRange(KeyRange range) {
         store.deleteRange(range.start(), range.end());
     }
@@ -111,11 +125,7 @@ final class StoreDriver implements AutoCloseable {
     TableExport exportRows(KeyRange range, int newStorageId) {
         try (StoreSnapshot snapshot = store.openSnapshot(range)) {
             return waitForResult(onExport -> snapshot.exportTable(
-                    List.of(range),
-                    StoreSnapshot.TABLE_PREFIX_BYTES,
-                    createPrefix(newStorageId),
-                    Integer.MAX_VALUE,
-                    onExport));
+                    List.of(range), KEY_PREFIX_BYTES, createPrefix(newStorageId), Integer.MAX_VALUE, onExport));
         }
     }
 
@@ -140,6 +150,24 @@ final class StoreDriver implements AutoCloseable {
     /** Includes the files that wait to be unlinked. */
     long sumTableBytes() {
         return listTableFiles(dataDirectory).stream().mapToLong(File::length).sum();
+    }
+
+    /** Returns what flushes and compactions have written. */
+    long getBackgroundByteCount() {
+        return store.getDatabase().rateLimiter.getTotalBytesThrough();
+    }
+
+    /** Does what later writes would cause in time. */
+    void compactAllLevels() {
+        try {
+            store.getDatabase().rocks.compactRange();
+        } catch (RocksDBException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    List<File> listTableFiles() {
+        return listTableFiles(dataDirectory);
     }
 
     static List<File> listTableFiles(Path dataDirectory) {

@@ -1,0 +1,66 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.util.List;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** The compactions that the store starts itself. Each call blocks until its compaction has ended. Thread-safe. */
+final class ManualCompactions {
+    private final StateDatabase database;
+    private final BackgroundErrors errors;
+    private final BackgroundMonitor monitor;
+    private final CompactRangeOptions rangeOptions;
+
+    ManualCompactions(StateDatabase database, BackgroundErrors errors, BackgroundMonitor monitor) {
+        this.database = database;
+        this.errors = errors;
+        this.monitor = monitor;
+        rangeOptions = database.instance
+                .registerResource(new CompactRangeOptions())
+                .setAllowWriteStall(true)
+                // The last level can hold tombstones, and versions that a closed snapshot needed.
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+    }
+
+    /** Merges {@code range} from the memtable down to the last level, and returns whether that succeeded. */
+    boolean compactRange(KeyRange range) throws RocksDBException {
+        monitor.beginReclaiming();
+        try {
+            database.rocks.compactRange(
+                    database.rocks.getDefaultColumnFamily(), range.start(), range.end(), rangeOptions);
+            return true;
+        } catch (RocksDBException e) {
+            errors.handleError(e);
+            return false;
+        } finally {
+            monitor.endReclaiming();
+        }
+    }
+
+    /**
+     * Rewrites adjacent {@code tables} of one level into files of {@code fileBytes} in that level. Returns the count of new files,
+     * which is 0 if another compaction has taken one of them, or the count of {@code tables} after an error.
+     */
+    int rewriteTables(List<LiveTable> tables, long fileBytes) throws RocksDBException {
+        try (CompactionOptions options = new CompactionOptions()) {
+            // This value selects the level's own codec.
+            options.setCompression(CompressionType.DISABLE_COMPRESSION_OPTION).setOutputFileSizeLimit(fileBytes);
+            List<String> paths =
+                    tables.stream().map(table -> table.path().toString()).toList();
+            return database.rocks
+                    .compactFiles(options, paths, tables.get(0).level(), 0, null)
+                    .size();
+        } catch (RocksDBException e) {
+            if (StateDatabase.hasCode(e, Status.Code.Aborted)
+                    || StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
+                return 0;
+            }
+            errors.handleError(e);
+            return tables.size();
+        }
+    }
+}

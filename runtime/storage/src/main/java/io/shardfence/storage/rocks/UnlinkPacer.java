@@ -1,0 +1,91 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.DiskUsage;
+import java.io.File;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Decides when, and how fast, obsolete table files leave the disk. The file system may discard their blocks, which delays
+ * the log's fsync, so they stay while moves run and the disk has room. Only the monitor thread updates it.
+ */
+final class UnlinkPacer {
+    private static final long MIN_BYTES_PER_SECOND = 64 << 20;
+    private static final int BACKLOG_DEADLINE_S = 6;
+
+    /** A larger backlog would itself be a burst at its deadline. */
+    private static final long MAX_DEFERRED_BYTES = 4L << 30;
+
+    /** Of the free space beyond the margin. */
+    private static final double MAX_DEFERRED_SHARE = 0.125;
+
+    /** RocksDB renames an obsolete file shortly after it has left the database. */
+    private static final int TRASH_SAMPLE_COUNT = 4;
+
+    private final StateDatabase database;
+    private long lastRetainedBytes = Long.MAX_VALUE;
+    private int remainingTrashSampleCount;
+    private long bytesPerSecond;
+    /** Stays until the moves end, so that a long run of them frees space steadily instead of in bursts. */
+    private boolean limitReached;
+
+    private volatile long deletedRangeBytes;
+    private volatile boolean deferring;
+
+    UnlinkPacer(StateDatabase database) {
+        this.database = database;
+    }
+
+    boolean isDeferring() {
+        return deferring;
+    }
+
+    /** Any thread may call it, with the bytes of deleted ranges in files that are not obsolete yet. */
+    void setDeletedRangeBytes(long byteCount) {
+        deletedRangeBytes = byteCount;
+    }
+
+    /**
+     * Returns the bytes of the files that wait to be unlinked. RocksDB's file manager does not count ingested files, so this
+     * lists the directory, but only after files have left the database.
+     */
+    long sampleObsoleteBytes(long liveBytes) throws RocksDBException {
+        long deferredBytes = database.rocks.getLongProperty("rocksdb.obsolete-sst-files-size");
+        if (liveBytes + deferredBytes < lastRetainedBytes) {
+            remainingTrashSampleCount = TRASH_SAMPLE_COUNT;
+        }
+        lastRetainedBytes = liveBytes + deferredBytes;
+        if (remainingTrashSampleCount == 0) {
+            return deferredBytes;
+        }
+        File[] trash = database.directory.toFile().listFiles((parent, name) -> name.endsWith(".trash"));
+        if (trash == null || trash.length == 0) {
+            remainingTrashSampleCount--;
+            return deferredBytes;
+        }
+        return deferredBytes + Stream.of(trash).mapToLong(File::length).sum();
+    }
+
+    void updateRate(DiskUsage usage, long obsoleteBytes, boolean needsSpace) throws RocksDBException {
+        long neededRate = Math.max(MIN_BYTES_PER_SECOND, obsoleteBytes / BACKLOG_DEADLINE_S);
+        // The rate stays until the backlog is gone.
+        bytesPerSecond = obsoleteBytes < MIN_BYTES_PER_SECOND ? neededRate : Math.max(neededRate, bytesPerSecond);
+        // The rate 0 unlinks at once.
+        database.fileManager.setDeleteRateBytesPerSecond(needsSpace ? 0 : bytesPerSecond);
+
+        double maxBytes =
+                Math.min(MAX_DEFERRED_BYTES, MAX_DEFERRED_SHARE * (usage.freeBytes() - usage.getMarginBytes()));
+        boolean moving = database.moves.isActive();
+        limitReached = moving && (limitReached || needsSpace || obsoleteBytes + deletedRangeBytes > maxBytes);
+        setDeferring(moving && !limitReached);
+    }
+
+    private void setDeferring(boolean defers) throws RocksDBException {
+        if (defers && !deferring) {
+            database.rocks.disableFileDeletions();
+        } else if (!defers && deferring) {
+            database.rocks.enableFileDeletions();
+        }
+        deferring = defers;
+    }
+}

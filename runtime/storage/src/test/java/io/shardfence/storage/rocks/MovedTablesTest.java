@@ -1,0 +1,110 @@
+package io.shardfence.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What moves cost a store in files and in rewritten bytes. */
+class MovedTablesTest {
+    private static final int FILE_ROW_COUNT = 1_000;
+    private static final int COPY = StoreDriver.getCopyStorageId(0);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void manySmallCopiesEndInAboutAsManyFilesAsTheirBytesFill() {
+        int copyCount = 160;
+        long copyRowCount = 50;
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::open)) {
+            for (int copyId = 0; copyId < copyCount; copyId++) {
+                driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, copyRowCount);
+            }
+            driver.flush();
+
+            driver.pollUntil(() -> driver.listTableFiles().size() <= 1.5 * copyCount * copyRowCount / FILE_ROW_COUNT);
+
+            KeyRange allCopies = new KeyRange(
+                    StoreDriver.createPrefix(COPY), StoreDriver.createPrefix(StoreDriver.getCopyStorageId(copyCount)));
+            assertThat(driver.countRows(allCopies)).isEqualTo(copyCount * copyRowCount);
+        }
+    }
+
+    @Test
+    void abortedCopyIsUnlinkedAndNoFileIsRewritten() {
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::open)) {
+            driver.loadRows(0, 2 * FILE_ROW_COUNT);
+            List<File> ownedFiles = driver.listTableFiles();
+            long ownedBytes = driver.sumTableBytes();
+            KeyRange copy = ingestFiles(driver, 8);
+            long writtenBytes = driver.getBackgroundByteCount();
+
+            driver.deleteRange(copy);
+            driver.flush();
+
+            driver.pollUntil(() -> driver.sumTableBytes() < ownedBytes + 10_000);
+            assertThat(driver.getBackgroundByteCount()).isLessThan(writtenBytes + 10_000);
+            assertThat(driver.listTableFiles()).containsAll(ownedFiles);
+            assertThat(driver.countRows(copy)).isZero();
+        }
+    }
+
+    @Test
+    void filesOfMovedRowsStayWhileMovesRunUntilTheirSpaceIsNeeded() {
+        AtomicLong freeBytes = new AtomicLong(SmallStores.CAPACITY_BYTES);
+        try (StoreDriver driver = openWithEndlessMoves(freeBytes::get)) {
+            KeyRange chunk = ingestFiles(driver, 2);
+            List<File> files = driver.listTableFiles();
+            driver.pollUntil(() -> driver.store.getDiskUsage().liveTableBytes() > 2_000_000);
+
+            driver.deleteRange(chunk);
+            driver.flush();
+
+            driver.pollUntil(() -> driver.store.getDiskUsage().liveTableBytes() < 10_000);
+            assertThat(driver.listTableFiles()).containsAll(files);
+
+            freeBytes.set(driver.store.getDiskUsage().getMarginBytes());
+            driver.pollUntil(() -> driver.sumTableBytes() < 10_000);
+        }
+    }
+
+    @Test
+    void ingestionIntoADeletedRangeSurvivesACrashWithoutAFlush() {
+        KeyRange chunk;
+        try (StoreDriver driver = openWithEndlessMoves(() -> SmallStores.CAPACITY_BYTES)) {
+            chunk = ingestFiles(driver, 1);
+            long tableId = driver.exportRows(chunk, COPY).table().getId();
+            driver.pollUntil(() -> driver.store.getDiskUsage().liveTableBytes() > 1_000_000);
+            driver.deleteRange(chunk);
+            driver.flush();
+            driver.pollUntil(() -> driver.store.getDiskUsage().liveTableBytes() < 10_000);
+
+            driver.store.ingestTable(tableId);
+            assertThat(driver.countRows(chunk)).isEqualTo(FILE_ROW_COUNT);
+        }
+
+        try (StoreDriver restarted = new StoreDriver(directory, SmallStores::open)) {
+            assertThat(restarted.countRows(chunk)).isEqualTo(FILE_ROW_COUNT);
+        }
+    }
+
+    private StoreDriver openWithEndlessMoves(LongSupplier freeBytes) {
+        return new StoreDriver(
+                directory, (path, executor) -> SmallStores.openWithEndlessMoves(path, executor, freeBytes));
+    }
+
+    private static KeyRange ingestFiles(StoreDriver driver, int fileCount) {
+        for (int row = 0; row < fileCount * FILE_ROW_COUNT; row += FILE_ROW_COUNT) {
+            driver.ingestRows(COPY, row, row + FILE_ROW_COUNT);
+        }
+        driver.flush();
+        return StoreDriver.createRange(COPY, 0, (long) fileCount * FILE_ROW_COUNT);
+    }
+}
