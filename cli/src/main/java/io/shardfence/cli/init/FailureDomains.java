@@ -3,11 +3,11 @@ package io.shardfence.cli.init;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.InitialShard;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Topologies;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -28,7 +28,7 @@ final class FailureDomains {
         List<String> coordinators = file.getNodes(NodeEntry.Role.COORDINATOR).stream()
                 .map(getDomain)
                 .toList();
-        findCriticalDomain(coordinators)
+        Topologies.findCriticalDomain(coordinators)
                 .ifPresent(domain -> risks.add(kind + " " + domain + " has "
                         + Collections.frequency(coordinators, domain) + " of " + coordinators.size()
                         + " coordinators, so they have no majority without it; put them on 3 " + kind
@@ -36,7 +36,7 @@ final class FailureDomains {
         Map<String, String> domainsByName = file.nodes().stream().collect(Collectors.toMap(NodeEntry::name, getDomain));
         long shardCount = file.shards().stream()
                 .map(InitialShard::replicas)
-                .filter(replicas -> findCriticalDomain(
+                .filter(replicas -> Topologies.findCriticalDomain(
                                 replicas.stream().map(domainsByName::get).toList())
                         .isPresent())
                 .count();
@@ -45,11 +45,5 @@ final class FailureDomains {
                     + "; spread 3 replicas over servers on 3 " + kind + "s");
         }
         return risks;
-    }
-
-    private static Optional<String> findCriticalDomain(List<String> domains) {
-        return domains.stream()
-                .filter(domain -> 2 * Collections.frequency(domains, domain) >= domains.size())
-                .findFirst();
     }
 }

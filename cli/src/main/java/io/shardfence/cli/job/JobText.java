@@ -80,6 +80,9 @@ public final class JobText {
     }
 
     private static String describeWork(Job job) {
+        if (job.hasNode()) {
+            return "remove node " + job.getNode();
+        }
         return job.hasShard()
                 ? "drain shard " + job.getShard()
                 : "reshard " + job.getRange() + " to " + ShardLists.formatShards(job.getToList());
@@ -87,7 +90,9 @@ public final class JobText {
 
     private static String describeProgress(Job job) {
         JobProgress progress = job.getProgress();
-        return progress.getChunksDone() + "/" + progress.getChunksTotal() + " chunks, "
+        return (job.hasNode()
+                        ? progress.getReplicasDone() + "/" + progress.getReplicasTotal() + " replicas, "
+                        : progress.getChunksDone() + "/" + progress.getChunksTotal() + " chunks, ")
                 + Sizes.formatBytes(progress.getBytesDone());
     }
 }

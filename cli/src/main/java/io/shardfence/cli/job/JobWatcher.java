@@ -9,7 +9,7 @@ import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 
 /** Shows a job's progress: redrawn in place on a terminal, and as occasional lines in a log. */
-final class JobWatcher {
+public final class JobWatcher {
     private static final long POLL_INTERVAL_MS = 100;
     private static final long LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final String CLEAR_LINE = "\r\033[K";
@@ -27,13 +27,13 @@ final class JobWatcher {
     private String shownLine = "";
     private long shownNs = System.nanoTime() - LOG_INTERVAL_NS;
 
-    JobWatcher(AdminClient admin, PrintWriter err) {
+    public JobWatcher(AdminClient admin, PrintWriter err) {
         this.admin = admin;
         this.err = err;
     }
 
     /** Returns the job once it is committed or aborted. */
-    Job awaitEnd(String jobId) throws InterruptedException {
+    public Job awaitEnd(String jobId) throws InterruptedException {
         try {
             Job job = admin.getJob(jobId);
             while (job.getState() != JobState.JOB_STATE_COMMITTED && job.getState() != JobState.JOB_STATE_ABORTED) {

@@ -39,11 +39,19 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
             updateClusterFile(reply, added, removedName, removedNames);
         }
-        return reportReply(reply, () -> describeChange(added, removedName));
+        return reportReply(
+                reply, () -> describeChange(added, removedName) + describeJob(file, removedName, reply.getId()));
     }
 
-    static io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
+    boolean isForced() {
+        return false;
+    }
+
+    final io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
         var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName);
+        if (isForced()) {
+            change.setForce(true);
+        }
         return (added == null
                         ? change
                         : change.setNode(added.toNodeInfo().toBuilder().clearId()))
@@ -94,5 +102,13 @@ abstract class ChangeNodeCommand extends ChangeCommand {
                     + formatCommand("node list") + "` no longer shows it.");
         }
         return text.toString();
+    }
+
+    private String describeJob(ClusterFile file, String removedName, String id) {
+        NodeEntry removed = ClusterFileEdits.findNode(file, removedName);
+        return removed == null || removed.role() != NodeEntry.Role.SERVER
+                ? ""
+                : "\nFollow it: " + formatCommand("jobs " + Text.quoteForShell(id)) + "\nKeep it:   "
+                        + formatCommand("abort " + Text.quoteForShell(id));
     }
 }

@@ -22,10 +22,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-        description = "List, check, add, replace or remove nodes while the cluster runs.",
+        description = "List, check, maintain, add, replace or remove nodes while the cluster runs.",
         subcommands = {
             NodeCommand.ListNodes.class,
             CanRestartCommand.class,
+            NodeMaintenanceCommand.class,
             NodeCommand.AddNode.class,
             NodeCommand.ReplaceNode.class,
             NodeCommand.RemoveNode.class
@@ -41,7 +42,9 @@ public final class NodeCommand extends CommandGroup {
                 table.addRow(
                         node.getName(),
                         ProtoTrees.formatEnum(node.getRole()),
-                        (node.getAlive() ? "up" : "down") + (node.getLeaving() ? ", leaving" : ""),
+                        (node.getAlive() ? "up" : "down")
+                                + (node.getLeaving() ? ", leaving" : "")
+                                + (node.hasMaintenanceEndTimeUs() ? ", maintenance" : ""),
                         node.getRole() == NodeRole.NODE_ROLE_SERVER ? node.getReplicaCount() : "-",
                         node.hasDiskCapacityBytes() ? Sizes.formatBytes(node.getRowBytes()) : "-",
                         node.hasDiskCapacityBytes() ? Sizes.formatBytes(node.getDiskCapacityBytes()) : "-",

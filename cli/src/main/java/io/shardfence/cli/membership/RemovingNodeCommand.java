@@ -1,14 +1,17 @@
 package io.shardfence.cli.membership;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.cli.job.JobWatcher;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.NodePlanReply;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ServerPlan;
 import java.io.IOException;
-import java.util.List;
 import java.util.StringJoiner;
 import picocli.CommandLine.Option;
 
@@ -19,8 +22,22 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
     @Option(names = "--dry-run", description = "Show which replicas would move, and change nothing.")
     private boolean dryRun;
 
-    @Option(names = "--wait", description = "Show progress until the node has left, and may be shut down.")
+    @Option(
+            names = "--wait",
+            description =
+                    "Show progress until the node has left, and may be shut down; exit 3 if its removal is aborted.")
     private boolean waitForEnd;
+
+    @Option(
+            names = "--force",
+            description =
+                    "Remove a server even if a shard's majority ends in one zone or host, or the other disks lack room.")
+    private boolean force;
+
+    @Override
+    final boolean isForced() {
+        return force;
+    }
 
     final int removeNode(AdminClient admin, String name) throws IOException, InterruptedException {
         if (name.isEmpty()) {
@@ -32,21 +49,37 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
             return ExitCodes.OK;
         }
         int exitCode = changeMembership(admin, name);
-        if (waitForEnd && exitCode == ExitCodes.OK) {
-            waitUntilRemoved(admin, name);
+        if (!waitForEnd || exitCode != ExitCodes.OK) {
+            return exitCode;
         }
-        return exitCode;
+        String id = getId("node");
+        if (hasJob(admin, id)
+                && new JobWatcher(admin, getErr()).awaitEnd(id).getState() == JobState.JOB_STATE_ABORTED) {
+            printNotice("The removal of " + Text.escapeUnprintable(name)
+                    + " was aborted. To begin it again, use a new --id.");
+            return ExitCodes.REFUSED;
+        }
+        waitUntilRemoved(admin, name);
+        return ExitCodes.OK;
+    }
+
+    /** The removal of a coordinator is no job. */
+    private static boolean hasJob(AdminClient admin, String id) {
+        try {
+            return admin.getJob(id).hasNode();
+        } catch (AdminException e) {
+            if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private void waitUntilRemoved(AdminClient admin, String name) throws InterruptedException {
-        List<String> shownWork = List.of();
+
         while (admin.getShards().getNodesList().stream()
                 .anyMatch(node -> node.getName().equals(name))) {
-            List<String> work = admin.getStatus().getPendingReplicaWorkList();
-            if (!work.equals(shownWork)) {
-                work.forEach(text -> printNotice(Text.escapeUnprintable(text)));
-                shownWork = work;
-            }
+
             Thread.sleep(POLL_INTERVAL_MS);
         }
         printNotice(Text.escapeUnprintable(name) + " has left the cluster.");

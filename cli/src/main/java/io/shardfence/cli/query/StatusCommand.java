@@ -110,6 +110,7 @@ public final class StatusCommand extends ClusterCommand {
                 .add("Balanced: " + (status.getBalanced() ? "yes" : "no"));
         Stream.concat(status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())
                 .forEach(work -> text.add("Pending:  " + Text.escapeUnprintable(work)));
+        status.getPlacementWarningsList().forEach(warning -> text.add("Warning:  " + Text.escapeUnprintable(warning)));
         if (status.hasBalancerForecast()) {
             text.add("Balancer: " + JobText.describeForecast(status.getBalancerForecast())
                     + (status.hasBalancerWaitingFor() ? ", waiting for " + status.getBalancerWaitingFor() : ""));

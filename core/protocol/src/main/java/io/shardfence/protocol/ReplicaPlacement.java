@@ -2,6 +2,7 @@ package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class ReplicaPlacement {
     private final IntToDoubleFunction diskWeights;
 
     /** The servers that may receive replicas, with the totals that let most shards be ruled out in constant time. */
-    public record Candidates(List<Integer> servers, long zoneCount, long hostCount, double minAddedCost) {}
+    public record Candidates(List<Integer> servers, long zoneCount, long hostCount, double minMoveCost) {}
 
     /** {@code nodes} must include every node that the shards' target replicas or later arguments name. */
     public ReplicaPlacement(List<NodeInfo> nodes, List<ShardInfo> shards) {
@@ -43,7 +44,9 @@ public final class ReplicaPlacement {
     public ReplicaPlacement(Topology topology) {
         diskWeights = Topologies.getDiskWeights(topology);
         topology.getNodesList().forEach(node -> this.nodes.put(node.getId(), node));
-        topology.getShardsList().forEach(shard -> countPlacement(shard.getTargetReplicasList(), 1));
+        topology.getShardsList().stream()
+                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED)
+                .forEach(shard -> countPlacement(Topologies.getPlannedReplicas(shard), 1));
     }
 
     /** Places a new shard on {@code replicaCount} of the {@code candidates}. */
@@ -59,17 +62,12 @@ public final class ReplicaPlacement {
         return List.copyOf(replicas);
     }
 
-    /** Moves the replica on {@code node} to the best of the {@code candidates}, if one does not host the shard yet. */
-    public Optional<List<Integer>> replaceReplica(List<Integer> replicas, int node, Collection<Integer> candidates) {
-        return chooseReplacement(replicas, node, candidates).map(server -> substituteReplica(replicas, node, server));
-    }
-
     public Candidates selectCandidates(Collection<Integer> servers) {
         return new Candidates(
                 List.copyOf(servers),
                 countDistinct(servers, NodeInfo::getZone),
                 countDistinct(servers, NodeInfo::getHost),
-                servers.stream().mapToDouble(this::getAddedCost).min().orElse(0));
+                servers.stream().mapToDouble(this::getMoveCost).min().orElse(0));
     }
 
     /**
@@ -90,11 +88,11 @@ public final class ReplicaPlacement {
         }
         for (int node : busiestFirst) {
             double savedCost = getRemovedCost(node);
-            if (candidates.minAddedCost() >= savedCost) {
+            if (candidates.minMoveCost() >= savedCost) {
                 break;
             }
             Optional<List<Integer>> evened = moveReplica(
-                    replicas, node, candidates, server -> getAddedCost(server) < savedCost && hasRoom.test(server), 0);
+                    replicas, node, candidates, server -> getMoveCost(server) < savedCost && hasRoom.test(server), 0);
             if (evened.isPresent()) {
                 return evened;
             }
@@ -112,20 +110,26 @@ public final class ReplicaPlacement {
 
     /** Prefers another replica as leader if that evens out the leader counts. */
     public Optional<List<Integer>> rebalanceLeader(List<Integer> replicas) {
-        int leader = replicas.get(0);
-        int successor = Collections.min(replicas, Comparator.comparingInt(id -> leaderCounts.get((int) id)));
-        if (leaderCounts.get(leader) - leaderCounts.get(successor) < 2) {
-            return Optional.empty();
-        }
-        List<Integer> reordered = new ArrayList<>(replicas);
-        Collections.swap(reordered, 0, reordered.indexOf(successor));
-        return Optional.of(recountReplicas(replicas, reordered));
+        int leaderCount = leaderCounts.get((int) replicas.get(0));
+        return replaceLeader(replicas, server -> leaderCounts.get(server) + 1 < leaderCount);
+    }
+
+    /** Prefers as leader the replica that leads the fewest shards, among those that pass {@code canLead}. */
+    public Optional<List<Integer>> replaceLeader(List<Integer> replicas, IntPredicate canLead) {
+        return replicas.stream()
+                .filter(canLead::test)
+                .min(Comparator.comparingInt(id -> leaderCounts.get((int) id)))
+                .map(successor -> {
+                    List<Integer> reordered = new ArrayList<>(replicas);
+                    Collections.swap(reordered, 0, reordered.indexOf(successor));
+                    return recountReplicas(replicas, reordered);
+                });
     }
 
     private Optional<List<Integer>> moveReplica(
             List<Integer> replicas, int node, Candidates candidates, IntPredicate filter, int minSpreadGain) {
         return findSuccessor(replicas, node, candidates, filter, minSpreadGain)
-                .map(server -> substituteReplica(replicas, node, server));
+                .map(server -> recountReplicas(replicas, Topologies.substituteReplica(replicas, node, server)));
     }
 
     private Optional<Integer> findSuccessor(
@@ -142,7 +146,8 @@ public final class ReplicaPlacement {
                 .filter(chosen -> getSharingCost(others, chosen) <= maxCost);
     }
 
-    private Optional<Integer> chooseReplacement(List<Integer> replicas, int node, Collection<Integer> candidates) {
+    /** Returns the best of the {@code candidates} for the replica on {@code node}, and counts nothing. Ties go to the first. */
+    public Optional<Integer> chooseReplacement(List<Integer> replicas, int node, Collection<Integer> candidates) {
         return chooseServer(
                 removeReplica(replicas, node),
                 candidates.stream().filter(server -> server != node).toList());
@@ -158,6 +163,11 @@ public final class ReplicaPlacement {
     /** A server costs its replica count squared, over its disk's weight. Every move for evenness lowers the total. */
     private double getAddedCost(int server) {
         return (2 * replicaCounts.get(server) + 1) / diskWeights.applyAsDouble(server);
+    }
+
+    /** A move copies a whole replica, so it must gain at least half of the least gain between equal disks. */
+    private double getMoveCost(int server) {
+        return getAddedCost(server) + 1 / diskWeights.applyAsDouble(server);
     }
 
     private double getRemovedCost(int server) {
@@ -180,7 +190,8 @@ public final class ReplicaPlacement {
         return counts.getMax() - (counts.getCount() < domainCount ? 0 : counts.getMin()) >= 2;
     }
 
-    private int getSharingCost(List<Integer> replicas, int server) {
+    /** Returns a cost that grows with the {@code replicas} that share a zone or a host with {@code server}. */
+    public int getSharingCost(List<Integer> replicas, int server) {
         NodeInfo candidate = getNode(server);
         int cost = 0;
         for (int replica : replicas) {
@@ -203,14 +214,8 @@ public final class ReplicaPlacement {
         return node;
     }
 
-    /** The new server comes last, because it cannot lead until it has caught up. */
-    private List<Integer> substituteReplica(List<Integer> replicas, int node, int server) {
-        List<Integer> result = new ArrayList<>(removeReplica(replicas, node));
-        result.add(server);
-        return recountReplicas(replicas, result);
-    }
-
-    private List<Integer> recountReplicas(List<Integer> previous, List<Integer> next) {
+    /** Counts {@code next} instead of {@code previous}, and returns it. */
+    public List<Integer> recountReplicas(List<Integer> previous, List<Integer> next) {
         countPlacement(previous, -1);
         countPlacement(next, 1);
         return List.copyOf(next);

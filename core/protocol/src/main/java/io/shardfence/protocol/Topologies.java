@@ -3,13 +3,17 @@ package io.shardfence.protocol;
 import io.shardfence.protocol.wire.DiskSize;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.PlannedReplicaMove;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 
 /** The rules of a topology that several modules apply. Node id 0 means none. */
 public final class Topologies {
@@ -39,6 +43,32 @@ public final class Topologies {
     /** During a change the replicas are the targets and the nodes that they replace. */
     public static boolean isChangingReplicas(ShardInfo shard) {
         return shard.getReplicasCount() != shard.getTargetReplicasCount();
+    }
+
+    /** Returns the members from before the change in progress. New replicas are appended to them. */
+    public static List<Integer> getPreviousReplicas(ShardInfo shard) {
+        return shard.getReplicasList().subList(0, shard.getTargetReplicasCount());
+    }
+
+    /** Returns the target replicas as they will be after the shard's planned move, if it has one. */
+    public static List<Integer> getPlannedReplicas(ShardInfo shard) {
+        PlannedReplicaMove move = shard.getPlannedMove();
+        return shard.hasPlannedMove()
+                ? substituteReplica(shard.getTargetReplicasList(), move.getFromNode(), move.getToNode())
+                : shard.getTargetReplicasList();
+    }
+
+    /** {@code toNode} comes last, because it cannot lead until it has caught up. */
+    public static List<Integer> substituteReplica(List<Integer> replicas, int fromNode, int toNode) {
+        return Stream.concat(replicas.stream().filter(node -> node != fromNode), Stream.of(toNode))
+                .toList();
+    }
+
+    /** Returns a zone or host without which a group has no quorum. {@code domains} has that of each member. */
+    public static Optional<String> findCriticalDomain(List<String> domains) {
+        return domains.stream()
+                .filter(domain -> 2 * Collections.frequency(domains, domain) >= domains.size())
+                .findFirst();
     }
 
     /** Returns the replica that leads {@code shard} when nothing has failed. */

@@ -52,9 +52,10 @@ class ReplicaPlacementTest {
     void replacementKeepsZoneEvenOnBusierServer() {
         ReplicaPlacement placement =
                 new ReplicaPlacement(createNodes(6, 3), List.of(createShard(0, 1, 2), createShard(3, 1, 2)));
-        assertThat(placement.replaceReplica(List.of(0, 1, 2), 0, List.of(1, 2, 4, 5, 3)))
-                .contains(List.of(1, 2, 3));
-        assertThat(placement.replaceReplica(List.of(3, 1, 2), 3, List.of(1, 2))).isEmpty();
+        assertThat(placement.chooseReplacement(List.of(0, 1, 2), 0, List.of(1, 2, 4, 5, 3)))
+                .contains(3);
+        assertThat(placement.chooseReplacement(List.of(3, 1, 2), 3, List.of(1, 2)))
+                .isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.RaftSignal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -278,7 +279,17 @@ final class Leader {
         }
         fullDiskNeeded = anyOutOfSpace && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
         fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.hasLogSpace() ? 1 : 0) == 0;
-        throttled = fullLogNeeded || anyThrottling;
+        throttled = fullLogNeeded || (anyThrottling && !areVotersHealthy());
+    }
+
+    /** Beside healthy voters a rebuild restores no redundancy, so it is not worth refusing a write. */
+    private boolean areVotersHealthy() {
+        return group.getVoters().stream()
+                .map(voter -> replicators.get((int) voter))
+                .filter(Objects::nonNull)
+                .allMatch(replicator -> replicator.isResponsive()
+                        && replicator.acceptsEntries()
+                        && !replicator.getProgress().hasRebuild());
     }
 
     private void removeContextsBefore(long index) {

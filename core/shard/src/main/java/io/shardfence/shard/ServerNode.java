@@ -50,6 +50,7 @@ public final class ServerNode implements Endpoint {
     private final HostedShards shards;
     private final RaftHost raftHost;
     private final CoordinatorLinks coordinatorLinks;
+    private final ReplicaSizes replicaSizes;
     private Consumer<Topology> topologyListener = topology -> {};
     private int unsavedTopologyCount;
 
@@ -78,6 +79,7 @@ public final class ServerNode implements Endpoint {
                 new CopyScheduler(env.scheduler(), raftHost.getPacer()));
         shards = new HostedShards(server);
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
+        replicaSizes = new ReplicaSizes(server);
         server.replies().setLatencyListener(raftHost.getPacer()::recordLatency);
     }
 
@@ -334,6 +336,7 @@ public final class ServerNode implements Endpoint {
                 .setFreeBytes(usage.freeBytes())
                 .setReserveBytes(usage.reserveBytes())
                 .setStoredBytes(usage.liveTableBytes())
+                .addAllReplicaSizes(replicaSizes.collectSizes(getShardViews()))
                 .setRowBytes(getShardViews().stream()
                         .mapToLong(view -> view.state().getByteCount())
                         .sum())

@@ -23,6 +23,7 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/settings", "command.update_settings", "id"),
             createRoute("POST", "/v1/rules/{rule}/remove", "command.remove_rule", "id"),
             createRoute("POST", "/v1/nodes", "command.change_node", "id"),
+            createRoute("POST", "/v1/nodes/{node}/maintenance", "command.maintenance", "id", "duration_ms"),
             createRoute("POST", "/v1/shards", "command.add_shards", "id", "count"),
             createRoute("POST", "/v1/restore/begin", "command.begin_restore", "id", "backup"),
             createRoute("POST", "/v1/restore/finish", "command.finish_restore", "id", "version"),

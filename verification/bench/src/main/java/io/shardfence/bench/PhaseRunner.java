@@ -65,7 +65,8 @@ final class PhaseRunner {
             }
             ClusterCounters before = ClusterCounters.readCounters(run);
             load.discardLeadIn();
-            hold.setHeld(!phase.balancer());
+            // A hold would pause the removal that a rebuild phase measures.
+            hold.setHeld(!phase.balancer() && !phase.rebuild());
             Operator operator = new Operator(
                     run,
                     phase,

@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DrainCommand;
 import io.shardfence.protocol.wire.EndRestoreCommand;
+import io.shardfence.protocol.wire.MaintenanceCommand;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
@@ -116,6 +117,13 @@ public final class Commands {
 
     public static Command createSettingsUpdate(String id, Settings.Builder settings) {
         return Command.newBuilder().setId(id).setUpdateSettings(settings).build();
+    }
+
+    public static Command createMaintenance(String id, String node, long durationMs) {
+        return Command.newBuilder()
+                .setId(id)
+                .setMaintenance(MaintenanceCommand.newBuilder().setNode(node).setDurationMs(durationMs))
+                .build();
     }
 
     public static Command createNodeChange(String id, ChangeNodeCommand.Builder change) {

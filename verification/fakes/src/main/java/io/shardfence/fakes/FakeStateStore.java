@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
@@ -197,6 +198,16 @@ public final class FakeStateStore implements StateStore {
     @Override
     public DiskUsage getDiskUsage() {
         return disk.getSpace().getUsage();
+    }
+
+    @Override
+    public void estimateStoredBytes(KeyRange range, LongConsumer onEstimate) {
+        long[] byteCount = {0};
+        image.scan(range.start(), range.end(), (key, value) -> {
+            byteCount[0] += key.length + value.length;
+            return true;
+        });
+        onEstimate.accept(byteCount[0]);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.Settings;
@@ -242,7 +243,8 @@ final class LivenessPhase {
     private void waitUntilIdle() {
         simulation.waitWhile(() -> {
             StatusReply status = simulation.readStatus();
-            if (status.getActiveJobsCount() == 0
+            // No cluster with a job is balanced, so a node's removal may remain only if a faulty node blocks it.
+            if (status.getActiveJobsList().stream().allMatch(Job::hasNode)
                     && status.getMovesInFlight() == 0
                     && (status.getBalanced() || isBlockedByFaultyNode(status))) {
                 return Optional.empty();

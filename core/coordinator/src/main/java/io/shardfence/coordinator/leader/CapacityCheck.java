@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
 record CapacityCheck(LeaderContext context, ShardLoads loads) {
@@ -26,11 +27,14 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         return command.hasDrain() ? checkDrain(command.getDrain().getShard()) : checkReshard(plan);
     }
 
-    /** Returns the silent servers, and those without room if a new shard can do without them. */
+    /** Returns the silent servers, and those without room or in maintenance if a new shard can do without them. */
     List<Integer> listUnfitFounders() {
         List<Integer> servers = Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER);
+        Set<Integer> available = ServerStates.classifyServers(
+                        context, context.state().getTopology())
+                .available();
         List<Integer> unfit = servers.stream()
-                .filter(server -> !context.liveness().isAlive(server)
+                .filter(server -> !available.contains(server)
                         || loads.getDiskSpace().getServerRoom(server, DiskSpace.BALANCE_LIMIT) == 0)
                 .toList();
         return servers.size() - unfit.size() >= context.state().membership.getReplicaCount()
@@ -48,12 +52,14 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
 
     /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
     private Optional<String> checkReshard(JobPlan plan) {
+        DiskSpace space = loads.createDiskSpace();
         Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
         for (JobPlan.Transfer transfer : plan.transfers()) {
-            long byteCount = context.estimateByteCount(transfer.donor(), transfer.getChunkCount());
+            long byteCount = space.getRatios()
+                    .toStoredBytes(
+                            transfer.donor(), context.estimateByteCount(transfer.donor(), transfer.getChunkCount()));
             getReplicas(transfer.recipient()).forEach(server -> bytesByServer.addTo(server, byteCount));
         }
-        DiskSpace space = loads.createDiskSpace();
         for (Int2LongMap.Entry needed : bytesByServer.int2LongEntrySet()) {
             long roomBytes = space.getServerRoom(needed.getIntKey(), DiskSpace.HARD_LIMIT);
             if (needed.getLongValue() > roomBytes) {
@@ -70,7 +76,8 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
     private Optional<String> checkDrain(int shard) {
         DiskSpace space = loads.createDiskSpace();
-        long totalBytes = context.reports().getReport(shard).getByteCount();
+        long totalBytes = space.getRatios()
+                .toStoredBytes(shard, context.reports().getReport(shard).getByteCount());
         long remainingBytes = totalBytes;
         for (int recipient : context.state().membership.getActiveShards()) {
             if (recipient == shard

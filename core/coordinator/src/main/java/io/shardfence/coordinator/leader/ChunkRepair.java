@@ -4,13 +4,14 @@ import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
-import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,8 @@ final class ChunkRepair {
 
     /** The store frees the space of moved rows within this time. Until then the disk would call for further moves. */
     private static final long RECLAIM_DELAY_MS = 10_000;
+
+    private static final long RETRY_DELAY_MS = 500;
 
     private final LeaderContext context;
     private final MoveOpener opener;
@@ -40,6 +43,9 @@ final class ChunkRepair {
     private static final class Shedding {
         long remainingBytes;
         long expiryMs;
+
+        /** An attempt that found no recipient is not repeated before this time. */
+        long retryMs = Long.MIN_VALUE;
     }
 
     ChunkRepair(LeaderContext context, MoveOpener opener, ShardLoads loads) {
@@ -51,7 +57,9 @@ final class ChunkRepair {
     /** A filling disk does not wait for a daily window. */
     void openMoves(boolean isWindowOpen) {
         remainingChunkCount = MAX_CHUNKS_PER_TICK;
-        sheddingByServer.values().removeIf(shedding -> context.getNowMs() >= shedding.expiryMs);
+        sheddingByServer
+                .values()
+                .removeIf(shedding -> context.getNowMs() >= Math.max(shedding.expiryMs, shedding.retryMs));
         listOverfullServers().forEach(server -> shedChunks(server.getId()));
         if (isWindowOpen) {
             findViolations().forEach((rule, donors) -> donors.forEach(donor -> returnChunks(rule, donor)));
@@ -67,6 +75,9 @@ final class ChunkRepair {
                             .getDisk()));
             work.add(
                     "server " + server.getName() + " is " + percent + "% full"
+                            + (loads.getDiskSpace().hasPlannedReplica(server.getId())
+                                    ? " without its planned replica"
+                                    : "")
                             + (isShedding(server.getId())
                                     ? " and sheds chunks"
                                     : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
@@ -74,7 +85,7 @@ final class ChunkRepair {
         findViolations()
                 .forEach((rule, donors) -> work.add(
                         "rule " + rule.id() + " has chunks on shard " + donors.getInt(0) + ", which it does not allow"
-                                + (findRecipient(getActiveShards(rule), 0) < 0
+                                + (findRecipient(getActiveShards(rule), 0, DiskSpace.BALANCE_LIMIT) < 0
                                         ? "; none of its shards has room and reports"
                                         : "")));
         return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
@@ -99,25 +110,39 @@ final class ChunkRepair {
             shedding.remainingBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
             sheddingByServer.put(server, shedding);
         }
-        List<ShardInfo> largestFirst = new ArrayList<>(listHostedShards(server));
-        largestFirst.sort(Comparator.comparingLong(
-                shard -> -context.reports().getReport(shard.getId()).getByteCount()));
-        for (ShardInfo donor : largestFirst) {
-            int chunk = context.state().map.findNextChunk(donor.getId(), 0);
-            while (chunk >= 0 && shedding.remainingBytes > 0 && canDonate(donor.getId())) {
-                int next = skipBusyChunks(chunk, donor.getId());
-                if (next == chunk) {
-                    long byteCount = shedChunk(chunk, donor.getId(), server);
-                    shedding.remainingBytes -= Math.max(0, byteCount);
-                    next = byteCount >= 0
-                            ? chunk + 1
-                            : context.state().placementRules.findNextBoundary(chunk);
-                }
-                chunk = context.state().map.findNextChunk(donor.getId(), next);
-            }
+        if (shedding.remainingBytes > 0 && remainingChunkCount > 0 && context.getNowMs() >= shedding.retryMs) {
+            shedFromDonors(server, shedding);
         }
         if (getLeavingBytes(server) > 0) {
             shedding.expiryMs = context.getNowMs() + RECLAIM_DELAY_MS;
+        }
+    }
+
+    /** Each chunk comes from the shard that is furthest above its share, so the balancer has no reason to move it back. */
+    private void shedFromDonors(int server, Shedding shedding) {
+        Map<Integer, Integer> cursorsByDonor = new LinkedHashMap<>();
+        loads.getDiskSpace().getShards(server).forEach(shard -> cursorsByDonor.put(shard.getId(), 0));
+        while (shedding.remainingBytes > 0 && remainingChunkCount > 0 && opener.getFreeSlotCount() > 0) {
+            if (cursorsByDonor.isEmpty()) {
+                shedding.retryMs = context.getNowMs() + RETRY_DELAY_MS;
+                return;
+            }
+            int donor = Collections.max(cursorsByDonor.keySet(), Comparator.comparingLong(loads::getMinLoad));
+            int chunk = context.state().map.findNextChunk(donor, cursorsByDonor.getOrDefault(donor, 0));
+            if (chunk < 0 || !canDonate(donor)) {
+                cursorsByDonor.remove(donor);
+                continue;
+            }
+            int next = skipBusyChunks(chunk, donor);
+            if (next == chunk) {
+                long byteCount = shedChunk(chunk, donor, server);
+                shedding.remainingBytes -=
+                        loads.getDiskSpace().getRatios().toStoredBytes(donor, Math.max(0, byteCount));
+                next = byteCount >= 0
+                        ? chunk + 1
+                        : context.state().placementRules.findNextBoundary(chunk);
+            }
+            cursorsByDonor.put(donor, next);
         }
     }
 
@@ -130,7 +155,12 @@ final class ChunkRepair {
                         .getReplicasList()
                         .contains(server))
                 .toList();
-        return openMove(chunk, donor, allowed);
+        // Restoring a replica is worth filling other servers further than balancing would.
+        return openMove(
+                chunk,
+                donor,
+                allowed,
+                loads.getDiskSpace().hasPlannedReplica(server) ? DiskSpace.SHED_LIMIT : DiskSpace.BALANCE_LIMIT);
     }
 
     private void returnChunks(PlacementRules.Rule rule, int donor) {
@@ -138,26 +168,27 @@ final class ChunkRepair {
         int chunk = map.findNextChunk(donor, rule.start());
         while (chunk >= 0 && chunk < rule.end() && canDonate(donor)) {
             int next = skipBusyChunks(chunk, donor);
-            if (next == chunk && openMove(chunk, donor, getActiveShards(rule)) < 0) {
+            if (next == chunk && openMove(chunk, donor, getActiveShards(rule), DiskSpace.BALANCE_LIMIT) < 0) {
                 return;
             }
             chunk = map.findNextChunk(donor, Math.max(next, chunk + 1));
         }
     }
 
-    private long openMove(int chunk, int donor, List<Integer> allowed) {
-        int recipient = findRecipient(allowed, context.reports().getSizeBound(donor, chunk));
+    private long openMove(int chunk, int donor, List<Integer> allowed, double limit) {
+        remainingChunkCount--;
+        int recipient = findRecipient(allowed, context.reports().getSizeBound(donor, chunk), limit);
         if (recipient < 0) {
             return -1;
         }
-        remainingChunkCount--;
+
         return opener.openSingleMove(chunk, recipient, "");
     }
 
-    private int findRecipient(List<Integer> allowed, long byteCount) {
+    private int findRecipient(List<Integer> allowed, long byteCount, double limit) {
         return allowed.stream()
-                .filter(shard -> opener.canAddCopy(shard)
-                        && loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT) > byteCount)
+                .filter(shard ->
+                        opener.canAddCopy(shard) && loads.getDiskSpace().getShardRoom(shard, limit) > byteCount)
                 .min(Comparator.comparingLong(loads::getMaxLoad))
                 .orElse(-1);
     }
@@ -210,16 +241,11 @@ final class ChunkRepair {
 
     /** Counts moves, and the replicas that are being moved off the server. */
     private long getLeavingBytes(int server) {
-        return listHostedShards(server).stream()
-                .mapToLong(shard -> shard.getTargetReplicasList().contains(server)
-                        ? loads.getOutgoingBytes(shard.getId())
-                        : context.reports().getReport(shard.getId()).getByteCount())
+        DiskSpace space = loads.getDiskSpace();
+        return space.getShards(server).stream()
+                .mapToLong(shard -> Topologies.getPlannedReplicas(shard).contains(server)
+                        ? space.getRatios().toStoredBytes(shard.getId(), loads.getOutgoingBytes(shard.getId()))
+                        : space.getReplicaBytes(shard.getId()))
                 .sum();
-    }
-
-    private List<ShardInfo> listHostedShards(int server) {
-        return context.state().getTopology().getShardsList().stream()
-                .filter(shard -> shard.getReplicasList().contains(server))
-                .toList();
     }
 }

@@ -30,6 +30,7 @@ final class CommandHandler {
     private final DirectiveSender directives;
     private final MoveTracker moves;
     private final CapacityCheck capacity;
+    private final NodeRemovals removals;
     private final DeferredTask drainTask;
     /** Both maps hold only unanswered calls, which the router bounds. The value is whether the call is a replay. */
     private final Map<AdminCall, Boolean> drainingCalls = new LinkedHashMap<>();
@@ -45,12 +46,14 @@ final class CommandHandler {
             Proposer proposer,
             DirectiveSender directives,
             MoveTracker moves,
-            CapacityCheck capacity) {
+            CapacityCheck capacity,
+            NodeRemovals removals) {
         this.context = context;
         this.proposer = proposer;
         this.directives = directives;
         this.moves = moves;
         this.capacity = capacity;
+        this.removals = removals;
         drainTask = new DeferredTask(context.env().scheduler(), this::answerDrainedCalls);
     }
 
@@ -131,6 +134,11 @@ final class CommandHandler {
             byte[] marker = new byte[Limits.ROW_MARKER_BYTES];
             context.env().random().nextBytes(marker);
             return action.toBuilder().setRowMarker(ByteString.copyFrom(marker)).build();
+        }
+        if (!command.getChangeNode().getRemove().isEmpty()) {
+            return action.toBuilder()
+                    .mergeFrom(removals.assessChange(command.getChangeNode()))
+                    .build();
         }
         if (!command.hasAddShards()) {
             return action;

@@ -1,16 +1,17 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.wire.DiskReport;
-import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
- * The servers' disks at one moment, with the rows that are on their way. Sizes are bytes of rows, as shards report them.
+ * The servers' disks at one moment, with the data that is on its way. Sizes are bytes on disk, unless they are said to be rows.
  * A silent server counts as it last reported, since it must catch up when it returns, and one that never did has unlimited room. See journal/capacity.md.
  */
 final class DiskSpace {
@@ -20,50 +21,46 @@ final class DiskSpace {
     static final double SHED_LIMIT = 0.90;
     static final double HARD_LIMIT = 0.95;
 
-    /** With fewer rows on each server, memtables distort the ratio of stored bytes to rows. */
-    private static final long MIN_RATIO_SAMPLE_BYTES = 1L << 30;
-
-    private static final double MIN_STORED_RATIO = 0.2;
-    /** Stored bytes beyond this multiple of the rows are deleted or overwritten rows, which the store reclaims by itself. */
-    private static final double MAX_STORED_RATIO = 2;
+    /** A server makes this share of its usable space free beyond what a planned replica needs, so that writes do not use it up. */
+    private static final double PLANNED_ROOM_SLACK = 0.02;
 
     private final Topology topology;
-    private final Int2ObjectLinkedOpenHashMap<DiskReport> reports = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2LongLinkedOpenHashMap pendingBytesByNode = new Int2LongLinkedOpenHashMap();
-    /** The rows that a server has reported, but that its shards no longer own. */
-    private final Int2LongLinkedOpenHashMap departedBytesByNode = new Int2LongLinkedOpenHashMap();
+    private final StoredRatios ratios;
+    private final Int2ObjectLinkedOpenHashMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
+    private final long[] rowBytesByShard;
 
-    private final long[] bytesByShard;
-    private final double storedRatio;
+    private static final class Server {
+        final List<ShardInfo> shards = new ArrayList<>();
+        DiskReport report = DiskReport.getDefaultInstance();
 
-    /** {@code getIncomingBytes} gives the bytes that copies will bring a shard. */
+        /** What rebuilds, copies and planned replicas will add. */
+        long pendingBytes;
+
+        /** What the server has reported, but its shards no longer own. */
+        long departedBytes;
+
+        boolean hasPlannedReplica;
+    }
+
+    /** {@code getIncomingBytes} gives the rows that copies will bring a shard. */
     DiskSpace(LeaderContext context, IntToLongFunction getIncomingBytes) {
         topology = context.state().getTopology();
-        bytesByShard = new long[topology.getShardsCount()];
-        long storedBytes = 0;
-        long rowBytes = 0;
-        for (NodeInfo node : topology.getNodesList()) {
-            DiskReport report = context.liveness().getLatestDisk(node.getId());
-            if (report.getCapacityBytes() > 0) {
-                reports.put(node.getId(), report);
-                pendingBytesByNode.put(node.getId(), -report.getRowBytes());
-                storedBytes += report.getStoredBytes();
-                rowBytes += report.getRowBytes();
-            }
-        }
-        storedRatio = rowBytes < MIN_RATIO_SAMPLE_BYTES * Math.max(1, reports.size())
-                ? 1
-                : Math.max(MIN_STORED_RATIO, Math.min(MAX_STORED_RATIO, (double) storedBytes / (double) rowBytes));
-        // What a server's shards own beyond its own report covers new replicas, lagging ones and the report's age.
+        ratios = new StoredRatios(context);
+        rowBytesByShard = new long[topology.getShardsCount()];
         for (ShardInfo shard : topology.getShardsList()) {
-            bytesByShard[shard.getId()] =
+            rowBytesByShard[shard.getId()] =
                     context.reports().getReport(shard.getId()).getByteCount()
                             + getIncomingBytes.applyAsLong(shard.getId());
-            reserveOnShard(shard.getId(), bytesByShard[shard.getId()]);
+            shard.getReplicasList().forEach(node -> getServer(node).shards.add(shard));
         }
-        for (Int2LongMap.Entry pending : pendingBytesByNode.int2LongEntrySet()) {
-            departedBytesByNode.put(pending.getIntKey(), Math.max(0, -pending.getLongValue()));
-            pending.setValue(Math.max(0, pending.getLongValue()));
+        topology.getNodesList().forEach(node -> measureServer(context, node.getId()));
+        for (ShardInfo shard : topology.getShardsList()) {
+            if (shard.hasPlannedMove()) {
+                Server recipient = getServer(shard.getPlannedMove().getToNode());
+                recipient.shards.add(shard);
+                recipient.pendingBytes += getReplicaBytes(shard.getId());
+                recipient.hasPlannedReplica = true;
+            }
         }
     }
 
@@ -72,59 +69,134 @@ final class DiskSpace {
         return getUsableBytes(report) == 0 ? 1 : (double) report.getStoredBytes() / (double) getUsableBytes(report);
     }
 
-    /** Returns the bytes of rows that {@code server} can take before it is filled to {@code limit}. */
-    long getServerRoom(int server, double limit) {
-        DiskReport report = reports.get(server);
-        if (report == null) {
-            return Long.MAX_VALUE;
-        }
-        double roomBytes = (limit * (double) getUsableBytes(report) - (double) report.getStoredBytes()) / storedRatio;
-        return Math.max(0, (long) roomBytes - pendingBytesByNode.get(server));
-    }
-
-    /** Returns the rows that the shard owns or will receive. */
-    long getShardBytes(int shard) {
-        return bytesByShard[shard];
-    }
-
-    /** Returns the room of the shard's fullest replica. */
-    long getShardRoom(int shard, double limit) {
-        long roomBytes = Long.MAX_VALUE;
-        for (int index = 0;
-                shard < topology.getShardsCount()
-                        && index < topology.getShards(shard).getReplicasCount();
-                index++) {
-            roomBytes =
-                    Math.min(roomBytes, getServerRoom(topology.getShards(shard).getReplicas(index), limit));
-        }
-        return roomBytes;
-    }
-
-    /** Returns the bytes of rows that must leave {@code server} to bring it down to {@link #SHED_LIMIT}. */
-    long getExcessBytes(int server) {
-        DiskReport report = reports.get(server);
-        if (report == null) {
-            return 0;
-        }
-        double liveBytes = Math.min((double) report.getStoredBytes(), MAX_STORED_RATIO * (double) report.getRowBytes());
-        return Math.max(
-                0,
-                (long) ((liveBytes - SHED_LIMIT * (double) getUsableBytes(report)) / storedRatio)
-                        - departedBytesByNode.get(server));
-    }
-
-    void reserveOnServer(int server, long byteCount) {
-        pendingBytesByNode.addTo(server, byteCount);
-    }
-
-    void reserveOnShard(int shard, long byteCount) {
-        if (shard < topology.getShardsCount()) {
-            topology.getShards(shard).getReplicasList().forEach(server -> reserveOnServer(server, byteCount));
-        }
-    }
-
     /** The log, other programs' files and the reserve are not usable. */
     static long getUsableBytes(DiskReport report) {
         return Math.max(0, report.getStoredBytes() + report.getFreeBytes() - report.getReserveBytes());
+    }
+
+    long getTopologyVersion() {
+        return topology.getVersion();
+    }
+
+    StoredRatios getRatios() {
+        return ratios;
+    }
+
+    /** Returns the shards that have a replica on {@code server}, or a planned one. */
+    List<ShardInfo> getShards(int server) {
+        return getServer(server).shards;
+    }
+
+    boolean hasPlannedReplica(int server) {
+        return getServer(server).hasPlannedReplica;
+    }
+
+    /** Returns the share of the usable space of {@code server} that {@code byteCount} would fill. */
+    double toFullness(int server, double byteCount) {
+        DiskReport report = getServer(server).report;
+        return report.getCapacityBytes() == 0 ? 0 : byteCount / (double) Math.max(1, getUsableBytes(report));
+    }
+
+    /** Returns what {@code server} can take before it is filled to {@code limit}. */
+    long getServerRoom(int server, double limit) {
+        Server entry = getServer(server);
+        return entry.report.getCapacityBytes() == 0
+                ? Long.MAX_VALUE
+                : Math.max(
+                        0,
+                        (long) (limit * (double) getUsableBytes(entry.report))
+                                - entry.report.getStoredBytes()
+                                - entry.pendingBytes);
+    }
+
+    /** Lowers {@code limit} to the fullness at which {@code server} accepts no more table files. That matters on small disks. */
+    double getTransferLimit(int server, double limit) {
+        long reserveBytes = getServer(server).report.getReserveBytes();
+        return Math.min(
+                limit, 1 - toFullness(server, (double) (DiskUsage.getMarginBytes(reserveBytes) - reserveBytes)));
+    }
+
+    /** Returns the size of a new replica of the shard, with the rows that the shard will receive. */
+    long getReplicaBytes(int shard) {
+        return ratios.toStoredBytes(shard, rowBytesByShard[shard]);
+    }
+
+    /** Returns the rows for which the shard's fullest replica has room. */
+    long getShardRoom(int shard, double limit) {
+        if (shard >= topology.getShardsCount()) {
+            return Long.MAX_VALUE;
+        }
+        ShardInfo info = topology.getShards(shard);
+        long roomBytes =
+                info.hasPlannedMove() ? getServerRoom(info.getPlannedMove().getToNode(), limit) : Long.MAX_VALUE;
+        for (int index = 0; index < info.getReplicasCount(); index++) {
+            roomBytes = Math.min(roomBytes, getServerRoom(info.getReplicas(index), limit));
+        }
+        return (long) ((double) roomBytes / ratios.getMedianRatio());
+    }
+
+    /** Returns what must leave {@code server} to bring it down to {@link #SHED_LIMIT}, with its planned replicas. */
+    long getExcessBytes(int server) {
+        Server entry = getServer(server);
+        if (entry.report.getCapacityBytes() == 0) {
+            return 0;
+        }
+        double liveBytes = Math.min(
+                (double) entry.report.getStoredBytes(), StoredRatios.MAX_RATIO * (double) entry.report.getRowBytes());
+        double limit = SHED_LIMIT;
+        if (entry.hasPlannedReplica) {
+            liveBytes += (double) entry.pendingBytes;
+            limit = Math.min(limit, getTransferLimit(server, HARD_LIMIT) - PLANNED_ROOM_SLACK);
+        }
+        return Math.max(0, (long) (liveBytes - limit * (double) getUsableBytes(entry.report)) - entry.departedBytes);
+    }
+
+    void reserveOnServer(int server, long byteCount) {
+        getServer(server).pendingBytes += byteCount;
+    }
+
+    void reserveOnShard(int shard, long rowBytes) {
+        if (shard < topology.getShardsCount()) {
+            ShardInfo info = topology.getShards(shard);
+            long byteCount = (long) (ratios.getMedianRatio() * (double) rowBytes);
+            info.getReplicasList().forEach(server -> reserveOnServer(server, byteCount));
+            if (info.hasPlannedMove()) {
+                reserveOnServer(info.getPlannedMove().getToNode(), byteCount);
+            }
+        }
+    }
+
+    /** What a server's shards own beyond its own report covers new replicas, lagging ones and the report's age. */
+    private void measureServer(LeaderContext context, int node) {
+        Server server = getServer(node);
+        server.report = context.liveness().getLatestDisk(node);
+        long missingRowBytes = -server.report.getRowBytes();
+        for (ShardInfo shard : server.shards) {
+            missingRowBytes += rowBytesByShard[shard.getId()];
+        }
+        for (ShardInfo shard : server.shards) {
+            if (Topologies.isChangingReplicas(shard)
+                    && !Topologies.getPreviousReplicas(shard).contains(node)) {
+                // A replica reports no rows before its rebuild ends, but those that have arrived are on its disk.
+                long rowBytes = Math.max(0, Math.min(missingRowBytes, rowBytesByShard[shard.getId()]));
+                missingRowBytes -= rowBytes;
+                server.pendingBytes += ratios.toStoredBytes(
+                        shard.getId(),
+                        Math.max(
+                                0,
+                                rowBytes
+                                        - context.liveness()
+                                                .getMemberHealth(shard.getId(), node)
+                                                .getRebuild()
+                                                .getReceivedByteCount()));
+            }
+        }
+        long missingBytes = (long) (ratios.getMedianRatio() * (double) missingRowBytes);
+        server.pendingBytes += Math.max(0, missingBytes);
+        server.departedBytes = Math.max(0, -missingBytes);
+    }
+
+    private Server getServer(int node) {
+        return servers.computeIfAbsent(node, id -> new Server());
     }
 }

@@ -86,6 +86,11 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
         return reply.setSummary(
                 failing.isEmpty()
                         ? "every shard serves and has a usable spare replica"
+                                + new PlacementWarnings(context)
+                                        .describeSpread().stream()
+                                                .map(warning -> ", but " + warning)
+                                                .findFirst()
+                                                .orElse("")
                         : "of " + groups.size() + " groups, " + unavailableCount + " cannot acknowledge a write and "
                                 + (failing.size() - unavailableCount) + " have no spare replica");
     }

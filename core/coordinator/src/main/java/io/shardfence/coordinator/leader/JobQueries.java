@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Describes jobs with their live progress, and estimates what a job would move. */
-record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capacity) {
+record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capacity, NodeRemovals removals) {
     /** For one server, until the cluster has measured its own rate. */
     private static final long ASSUMED_BYTES_PER_SECOND = 50 << 20;
 
@@ -26,6 +26,9 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
         if (active == null) {
             return job;
         }
+        if (active.isNodeRemoval()) {
+            return removals.describeJob(active);
+        }
         JobDriver driver = drivers.getDriver(active);
         JobProgress progress = driver.getProgress(active);
         Job.Builder described = job.toBuilder()
@@ -33,7 +36,7 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
                 .setForecast(driver.meter.createForecast(
                         progress.getBytesTotal() - progress.getBytesDone(), driver.getRemainingCopyCount(active)));
         if (active.isPaused()) {
-            described.setWaitingFor("the operator to resume it");
+            described.setWaitingFor(WaitReasons.OPERATOR);
         } else if (context.state().holds.isHeld()) {
             described.setState(JobState.JOB_STATE_PAUSED).setWaitingFor(WaitReasons.HOLDS);
         } else {

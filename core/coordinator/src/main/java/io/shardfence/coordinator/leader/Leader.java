@@ -26,6 +26,7 @@ public final class Leader implements StateListener {
     private final Balancer balancer;
     private final ShardLoads loads;
     private final ReplicaRepair replicaRepair;
+    private final NodeRemovals removals;
     private final MoveOpener opener;
     private final KeptCopies keptCopies;
     private final ProgressMeter balancerMeter;
@@ -48,6 +49,7 @@ public final class Leader implements StateListener {
         directives = new DirectiveSender(context);
         loads = new ShardLoads(context);
         replicaRepair = new ReplicaRepair(context, loads);
+        removals = new NodeRemovals(context, loads, replicaRepair);
         CapacityCheck capacity = new CapacityCheck(context, loads);
         opener = new MoveOpener(context, proposer, loads);
         keptCopies = new KeptCopies(context, proposer, opener);
@@ -62,10 +64,11 @@ public final class Leader implements StateListener {
         balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);
         topologyDriver = new TopologyDriver(context, proposer, replicaRepair);
         topologyPublisher = new TopologyPublisher(context);
-        commands = new CommandHandler(context, proposer, directives, moves, capacity);
+
         holdExpiry = new HoldExpiry(context, proposer);
+        commands = new CommandHandler(context, proposer, directives, moves, capacity, removals);
         stopGrace = new StopGrace(context, moves, commands::submitCall);
-        JobQueries jobQueries = new JobQueries(context, jobs, capacity);
+        JobQueries jobQueries = new JobQueries(context, jobs, capacity, removals);
         health = new HealthQueries(context, prober);
         queries = new QueryHandler(
                 context,
@@ -176,6 +179,7 @@ public final class Leader implements StateListener {
 
     public void onTick() {
         topologyDriver.onTick();
+        removals.onTick();
         loads.updateWeights(replicaRepair.isSettled());
         loads.onTick();
         jobs.onTick();

@@ -1,6 +1,6 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -17,40 +17,41 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a change of nodes through the rules of replica repair, a few shards in each step, and changes nothing. */
 final class NodePlanTask implements QueryTask {
-    private static final int SHARDS_PER_STEP = 32;
+
     private static final int MAX_BLOCKER_COUNT = 100;
 
     private final LeaderContext context;
     private final Topology before;
     private final Topology.Builder after;
     private final Outcome outcome;
-    private final Set<Integer> leavingServers;
-    private final Set<Integer> liveServers = new LinkedHashSet<>();
+    private final ServerStates states;
+    private final boolean isForced;
     private final ReplicaPlanner planner;
     private boolean isReplacing = true;
     private boolean hasChanged;
     private int nextShard;
 
-    NodePlanTask(LeaderContext context, ShardLoads loads, ChangeNodeCommand change) {
+    NodePlanTask(LeaderContext context, ShardLoads loads, NodeRemovals removals, ChangeNodeCommand change) {
         this.context = context;
         before = context.state().getTopology();
         after = before.toBuilder();
-        outcome = context.state().membership.planNodeChange(change, after);
-        leavingServers = after.getNodesList().stream()
+        isForced = change.getForce();
+        outcome = context.state().nodes.planChange(change, removals.assessChange(change), after);
+        states = ServerStates.classifyServers(context, after.build());
+        // The plan shows the end of every removal, also of a paused one, and assumes that a new server starts.
+        after.getNodesList().stream()
                 .filter(NodeInfo::getLeaving)
-                .map(NodeInfo::getId)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
-        Membership.getMembers(after.build(), NodeRole.NODE_ROLE_SERVER).stream()
-                .filter(server ->
-                        server == outcome.getNodeId() || context.liveness().isAlive(server))
-                .forEach(liveServers::add);
-        planner = new ReplicaPlanner(context, after.build(), loads.createDiskSpace(), liveServers);
+                .forEach(node -> states.leaving().add(node.getId()));
+        if (outcome.hasNodeId() && change.getNode().getRole() == NodeRole.NODE_ROLE_SERVER) {
+            states.available().add(outcome.getNodeId());
+        }
+        planner = new ReplicaPlanner(context, after.build(), loads.createDiskSpace(), states, Integer.MAX_VALUE);
     }
 
     /** The first pass over the shards replaces the leaving servers, and further ones even out until nothing changes. */
@@ -59,7 +60,8 @@ final class NodePlanTask implements QueryTask {
         if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             return AdminReply.newBuilder().setError(outcome);
         }
-        for (int count = 0; count < SHARDS_PER_STEP && nextShard < after.getShardsCount(); count++) {
+        long maxWorkCount = planner.getWorkCount() + ReplicaPlan.WORK_PER_STEP;
+        while (planner.getWorkCount() < maxWorkCount && nextShard < after.getShardsCount()) {
             planShard(after.getShards(nextShard++));
         }
         if (nextShard < after.getShardsCount()) {
@@ -75,16 +77,14 @@ final class NodePlanTask implements QueryTask {
     }
 
     private void planShard(ShardInfo shard) {
-        if (shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING
-                && (isReplacing || liveServers.containsAll(shard.getTargetReplicasList()))) {
-            (isReplacing ? planner.replaceLostReplica(shard, leavingServers) : planner.rebalanceReplicas(shard))
-                    .ifPresent(targets -> {
-                        after.setShards(
-                                shard.getId(),
-                                shard.toBuilder().clearTargetReplicas().addAllTargetReplicas(targets));
-                        hasChanged = true;
-                    });
+        Optional<ShardInfo> changed = Optional.empty();
+        if (isReplacing && shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING) {
+            changed = planner.replaceReplica(shard, server -> isForced);
+        } else if (planner.canRebalance(shard)) {
+            changed = planner.rebalanceReplicas(shard);
         }
+        changed.ifPresent(planned -> after.setShards(shard.getId(), planned));
+        hasChanged |= changed.isPresent();
     }
 
     private NodePlanReply describePlan() {
@@ -96,7 +96,7 @@ final class NodePlanTask implements QueryTask {
         Set<Integer> changedServers = new LinkedHashSet<>();
         for (ShardInfo shard : before.getShardsList()) {
             long byteCount = context.reports().getReport(shard.getId()).getByteCount();
-            List<Integer> targets = after.getShards(shard.getId()).getTargetReplicasList();
+            List<Integer> targets = Topologies.getPlannedReplicas(after.getShards(shard.getId()));
             for (int node : shard.getTargetReplicasList()) {
                 ServerPlan.Builder server = Objects.requireNonNull(servers.get(node));
                 server.setReplicaCount(server.getReplicaCount() + 1).setRowBytes(server.getRowBytes() + byteCount);

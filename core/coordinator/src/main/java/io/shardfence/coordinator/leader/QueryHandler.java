@@ -45,7 +45,7 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
             case JOB -> () -> findJob(request.getJob().getJob());
             case JOBS -> listRecords(request.getJobs(), this::listJobs);
             case PLAN -> () -> jobs.planJob(request.getPlan());
-            case NODE_PLAN -> new NodePlanTask(context, loads, request.getNodePlan());
+            case NODE_PLAN -> new NodePlanTask(context, loads, jobs.removals(), request.getNodePlan());
             case TOP_CHUNKS ->
                 () -> reply.setTopChunks(new ChunkQueries(context).listTopChunks(request.getTopChunks()));
             case HISTORY -> listHistory(request.getHistory());

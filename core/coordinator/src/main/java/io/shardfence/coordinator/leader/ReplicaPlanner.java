@@ -1,49 +1,105 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.state.FailureDomain;
 import io.shardfence.protocol.ReplicaPlacement;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One plan's choices of servers, within the room on their disks. Each choice counts for the later ones. */
+/**
+ * One plan's choices of servers, within the room on their disks. Each choice counts for the later ones. A replica that must
+ * move but fits nowhere gets a planned move, for which chunk moves then make room. See journal/cluster-wide-repair.md.
+ */
 final class ReplicaPlanner {
+
+    /** The cost of a forecast for each shard, in the unit of {@link #getWorkCount}. */
+    private static final int FORECAST_WORK_PER_SHARD = 8;
+
     private final LeaderContext context;
+    private final ServerStates servers;
     private final ReplicaPlacement placement;
     private final ReplicaPlacement.Candidates candidates;
     private final DiskSpace space;
+    private final FullnessForecast forecast;
+    private final Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
     private final List<String> blockers = new ArrayList<>();
+    private @Nullable IntToDoubleFunction latestFullness;
+    private int remainingForecastCount;
+    private long workCount;
     private boolean lackedRoom;
 
-    ReplicaPlanner(LeaderContext context, Topology topology, DiskSpace space, Set<Integer> liveServers) {
+    /** A forecast costs many passes over the shards, so at most {@code maxForecastCount} replicas get fresh ones. */
+    ReplicaPlanner(
+            LeaderContext context, Topology topology, DiskSpace space, ServerStates servers, int maxForecastCount) {
+        remainingForecastCount = maxForecastCount;
         this.context = context;
         this.space = space;
+        this.servers = servers;
         placement = new ReplicaPlacement(topology);
-        candidates = placement.selectCandidates(liveServers);
+        candidates = placement.selectCandidates(servers.available());
+        forecast = new FullnessForecast(context, topology, space, servers);
+        topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
     }
 
-    Optional<List<Integer>> replaceLostReplica(ShardInfo shard, Set<Integer> lostServers) {
+    /**
+     * Returns the shard with a successor, or a planned one, for a replica on a lost or leaving server. The replica of a leaving
+     * server keeps the shard's majority out of any one zone or host, unless {@code isForced} holds for that server.
+     */
+    Optional<ShardInfo> replaceReplica(ShardInfo shard, Predicate<NodeInfo> isForced) {
         List<Integer> replicas = shard.getTargetReplicasList();
-        Optional<Integer> lost = replicas.stream().filter(lostServers::contains).findFirst();
-        if (lost.isEmpty()) {
+        int source = replicas.stream()
+                .filter(servers::needsReplacement)
+                .min(Comparator.comparing(server -> !servers.lost().contains(server)))
+                .orElse(0);
+        if (source == 0) {
             return Optional.empty();
         }
-        List<Integer> servers = candidates.servers().stream()
-                .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
-                .toList();
-        Optional<List<Integer>> targets = placement.replaceReplica(replicas, lost.orElseThrow(), servers);
-        if (targets.isEmpty()) {
-            blockers.add(
-                    "no live server " + (replicas.containsAll(candidates.servers()) ? "is free for" : "has room for")
-                            + " the replica of shard " + shard.getId() + " on "
-                            + context.liveness().getNodeName(lost.orElseThrow()));
+        boolean keepsSpread = !servers.lost().contains(source) && !isForced.test(getNode(source));
+        // The forecast includes the present plan, so it is read before that is taken back.
+        boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source
+                && getLatestFullness().applyAsDouble(shard.getPlannedMove().getToNode()) <= 1;
+        ShardInfo unplanned =
+                recordChange(shard, shard.toBuilder().clearPlannedMove().build());
+        List<Integer> successors = listSuccessors(replicas, source, keepsSpread);
+        boolean usesForecast = !canKeepPlan && !successors.isEmpty() && remainingForecastCount > 0;
+        if (usesForecast) {
+            remainingForecastCount--;
+            latestFullness = null;
         }
-        return targets.map(chosen -> reserveRoom(shard, chosen));
+        successors.sort(Comparator.comparingDouble(server -> getLatestFullness().applyAsDouble(server)));
+        ShardInfo result = beginReplacement(unplanned, source, successors)
+                .or(() -> canKeepPlan ? Optional.of(shard) : Optional.empty())
+                .or(() -> usesForecast ? planReplacement(unplanned, source, successors) : Optional.empty())
+                .orElse(unplanned);
+        if (result.getTargetReplicasList().contains(source)) {
+            blockers.add(describeBlocker(result, source, successors.isEmpty()));
+        }
+        recordChange(unplanned, result);
+        return Optional.of(result).filter(changed -> !changed.equals(shard));
     }
 
-    Optional<List<Integer>> rebalanceReplicas(ShardInfo shard) {
+    boolean canRebalance(ShardInfo shard) {
+        return shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING
+                && shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED
+                && servers.available().containsAll(shard.getTargetReplicasList());
+    }
+
+    Optional<ShardInfo> rebalanceReplicas(ShardInfo shard) {
         List<Integer> replicas = shard.getTargetReplicasList();
         Optional<List<Integer>> targets = placement.rebalanceReplicas(
                 replicas, candidates, server -> hasRoom(shard, server, DiskSpace.BALANCE_LIMIT));
@@ -51,14 +107,25 @@ final class ReplicaPlanner {
             blockers.add("shard " + shard.getId()
                     + " has replicas in one zone or on one host, and no server elsewhere has room");
         }
-        return targets.map(chosen -> reserveRoom(shard, chosen));
+        return targets.map(chosen -> reserveRoom(
+                shard, setTargets(shard, chosen).setRebalancing(true).build()));
     }
 
-    Optional<List<Integer>> rebalanceLeader(ShardInfo shard) {
-        return placement.rebalanceLeader(shard.getTargetReplicasList());
+    Optional<ShardInfo> rebalanceLeader(ShardInfo shard) {
+        return placement
+                .rebalanceLeader(shard.getTargetReplicasList())
+                .map(targets -> setTargets(shard, targets).build());
     }
 
-    /** Describes the repairs that are needed but impossible. */
+    Optional<ShardInfo> moveLeaderOutOfMaintenance(ShardInfo shard) {
+        return servers.inMaintenance().contains(Topologies.getPreferredLeader(shard))
+                ? placement
+                        .replaceLeader(shard.getTargetReplicasList(), servers.available()::contains)
+                        .map(targets -> setTargets(shard, targets).build())
+                : Optional.empty();
+    }
+
+    /** Describes the moves that are needed but cannot begin. */
     List<String> getBlockers() {
         return blockers;
     }
@@ -67,21 +134,136 @@ final class ReplicaPlanner {
         return lackedRoom;
     }
 
+    /** Returns the cost of all choices so far, in servers examined. */
+    long getWorkCount() {
+        return workCount;
+    }
+
+    private List<Integer> listSuccessors(List<Integer> replicas, int source, boolean keepsSpread) {
+        List<Integer> successors = new ArrayList<>(candidates.servers());
+        successors.removeAll(replicas);
+        List<Integer> others = listOthers(replicas, source);
+        successors.removeIf(server -> keepsSpread
+                && placement.getSharingCost(others, server) > placement.getSharingCost(others, source)
+                && FailureDomain.findNewlyCritical(
+                                this::getNode, replicas, Topologies.substituteReplica(replicas, source, server))
+                        .isPresent());
+        workCount += candidates.servers().size();
+        return successors;
+    }
+
+    private Optional<ShardInfo> beginReplacement(ShardInfo shard, int source, List<Integer> successors) {
+        List<Integer> replicas = shard.getTargetReplicasList();
+        List<Integer> withRoom = successors.stream()
+                .filter(server -> hasRoom(shard, server, DiskSpace.HARD_LIMIT))
+                .toList();
+        return placement
+                .chooseReplacement(replicas, source, withRoom)
+                .map(server -> setTargets(shard, Topologies.substituteReplica(replicas, source, server))
+                        .setRebalancing(false)
+                        .build());
+    }
+
+    /**
+     * Tries the best server of each degree of spread, and takes the first that will not have to shed chunks in the end, or
+     * else the one that will be the least full.
+     */
+    private Optional<ShardInfo> planReplacement(ShardInfo shard, int source, List<Integer> successors) {
+        List<Integer> replicas = shard.getTargetReplicasList();
+        List<Integer> others = listOthers(replicas, source);
+        Map<Integer, List<Integer>> successorsByCost = successors.stream()
+                .collect(Collectors.groupingBy(
+                        server -> placement.getSharingCost(others, server), TreeMap::new, Collectors.toList()));
+        ShardInfo.Builder planned = shard.toBuilder();
+        double minFullness = Double.MAX_VALUE;
+        for (List<Integer> equallySpread : successorsByCost.values()) {
+            int server =
+                    placement.chooseReplacement(replicas, source, equallySpread).orElseThrow();
+            forecast.setReplicas(shard.getId(), Topologies.substituteReplica(replicas, source, server));
+            double fullness = computeFullness().applyAsDouble(server);
+            if (fullness < Math.min(minFullness, space.getTransferLimit(server, DiskSpace.HARD_LIMIT))) {
+                minFullness = fullness;
+                planned.getPlannedMoveBuilder().setFromNode(source).setToNode(server);
+            }
+            if (minFullness <= DiskSpace.SHED_LIMIT) {
+                break;
+            }
+        }
+        return Optional.of(planned.build()).filter(ShardInfo::hasPlannedMove);
+    }
+
+    private String describeBlocker(ShardInfo shard, int source, boolean lacksSuccessor) {
+        String replica = "the replica of shard " + shard.getId() + " on "
+                + getNode(source).getName();
+        if (shard.hasPlannedMove()) {
+            return "chunk moves must make room on "
+                    + getNode(shard.getPlannedMove().getToNode()).getName() + " for " + replica
+                    + (context.state().holds.isHeld() ? "; they wait for " + WaitReasons.HOLDS : "");
+        }
+        if (!lacksSuccessor) {
+            return "no live server has room for " + replica;
+        }
+        return shard.getTargetReplicasList().containsAll(candidates.servers())
+                ? "no live server is free for " + replica
+                : "no live server in another zone and on another host is free for " + replica;
+    }
+
+    private IntToDoubleFunction getLatestFullness() {
+        if (latestFullness == null) {
+            latestFullness = computeFullness();
+        }
+        return latestFullness;
+    }
+
+    private IntToDoubleFunction computeFullness() {
+        workCount +=
+                (long) FORECAST_WORK_PER_SHARD * context.state().getTopology().getShardsCount();
+        return forecast.computeFullness();
+    }
+
     private boolean hasRoom(ShardInfo shard, int server, double limit) {
-        boolean hasRoom =
-                shard.getReplicasList().contains(server) || space.getServerRoom(server, limit) > getByteCount(shard);
+        workCount++;
+        boolean hasRoom = shard.getReplicasList().contains(server)
+                || space.getServerRoom(server, space.getTransferLimit(server, limit))
+                        > space.getReplicaBytes(shard.getId());
         lackedRoom |= !hasRoom;
         return hasRoom;
     }
 
-    private List<Integer> reserveRoom(ShardInfo shard, List<Integer> targets) {
-        targets.stream()
-                .filter(server -> !shard.getReplicasList().contains(server))
-                .forEach(server -> space.reserveOnServer(server, getByteCount(shard)));
-        return targets;
+    private ShardInfo recordChange(ShardInfo before, ShardInfo after) {
+        if (before.getStatus() != ShardStatus.SHARD_STATUS_RETIRED) {
+            placement.recountReplicas(Topologies.getPlannedReplicas(before), Topologies.getPlannedReplicas(after));
+        }
+        return reserveRoom(before, after);
     }
 
-    private long getByteCount(ShardInfo shard) {
-        return space.getShardBytes(shard.getId());
+    private ShardInfo reserveRoom(ShardInfo before, ShardInfo after) {
+        long byteCount = space.getReplicaBytes(before.getId());
+        listHosts(before).forEach(server -> space.reserveOnServer(server, -byteCount));
+        listHosts(after).forEach(server -> space.reserveOnServer(server, byteCount));
+        forecast.setReplicas(after.getId(), Topologies.getPlannedReplicas(after));
+        return after;
+    }
+
+    private static Stream<Integer> listHosts(ShardInfo shard) {
+        return Stream.concat(shard.getReplicasList().stream(), Topologies.getPlannedReplicas(shard).stream())
+                .distinct();
+    }
+
+    private static List<Integer> listOthers(List<Integer> replicas, int source) {
+        return replicas.stream().filter(server -> server != source).toList();
+    }
+
+    private static ShardInfo.Builder setTargets(ShardInfo shard, List<Integer> targets) {
+        return shard.toBuilder()
+                .addAllReplicas(targets.stream()
+                        .filter(node -> !shard.getReplicasList().contains(node))
+                        .toList())
+                .clearTargetReplicas()
+                .addAllTargetReplicas(targets);
+    }
+
+    private NodeInfo getNode(int id) {
+        return Objects.requireNonNull(nodes.get(id));
     }
 }

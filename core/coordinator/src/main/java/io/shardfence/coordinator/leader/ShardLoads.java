@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.Copy;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
@@ -45,7 +46,7 @@ final class ShardLoads {
     void updateWeights(boolean areReplicasSettled) {
         Topology topology = context.state().getTopology();
         if (weightsVersion < 0 || (areReplicasSettled && weightsVersion != topology.getVersion())) {
-            weights = ShardWeights.computeWeights(topology);
+            weights = ShardWeights.computeWeights(topology, Topologies::getPlannedReplicas);
             weightsVersion = topology.getVersion();
         }
     }
@@ -68,7 +69,9 @@ final class ShardLoads {
 
     /** Returns the disks as of this tick, with the moves proposed since. */
     DiskSpace getDiskSpace() {
-        if (diskSpace == null) {
+        if (diskSpace == null
+                || diskSpace.getTopologyVersion()
+                        != context.state().getTopology().getVersion()) {
             diskSpace = createDiskSpace();
         }
         return diskSpace;

@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -31,13 +32,13 @@ final class ShardWeights {
     }
 
     /** Returns the weight of each shard. Those that share the load have a mean of 1, and the others have 1. */
-    static double[] computeWeights(Topology topology) {
+    static double[] computeWeights(Topology topology, Function<ShardInfo, List<Integer>> getReplicas) {
         List<ShardInfo> shards = topology.getShardsList().stream()
                 .filter(ShardWeights::sharesLoad)
                 .toList();
         Int2IntLinkedOpenHashMap indexByServer = new Int2IntLinkedOpenHashMap();
         int[][] replicas = shards.stream()
-                .map(shard -> shard.getTargetReplicasList().stream()
+                .map(shard -> getReplicas.apply(shard).stream()
                         .mapToInt(server -> indexByServer.computeIfAbsent((int) server, added -> indexByServer.size()))
                         .toArray())
                 .toArray(int[][]::new);

@@ -90,6 +90,7 @@ record StatusQueries(
                 .setUnavailableShardCount(unavailableCount)
                 .addAllProblems(health.describeProblems(impaired))
                 .setProblemCount(impaired.size())
+                .addAllPlacementWarnings(new PlacementWarnings(context).describeWarnings())
                 .setScrub(new ScrubQueries(context).describeScrub());
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isReachable(node.getId()))
@@ -122,7 +123,11 @@ record StatusQueries(
                     .setAlive(context.liveness().isReachable(node.getId()))
                     .setLeaving(node.getLeaving())
                     .setReplicaCount(replicaCounts.get(node.getId())));
-            describeDisk(reply.getNodesBuilder(reply.getNodesCount() - 1), node.getId());
+            NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
+            describeDisk(summary, node.getId());
+            if (ServerStates.isInMaintenance(context, node)) {
+                summary.setMaintenanceEndTimeUs(node.getMaintenanceEndTimeUs());
+            }
         }
         return reply.build();
     }

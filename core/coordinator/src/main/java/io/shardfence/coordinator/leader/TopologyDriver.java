@@ -10,7 +10,7 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
 import java.util.Optional;
 
-/** Activates formed shards, completes and starts replica moves, and removes the nodes that have left. Holds do not stop it. */
+/** Activates formed shards, starts, cancels and completes replica moves, and removes the nodes that have left. */
 final class TopologyDriver {
     private static final long MIN_INTERVAL_MS = 100;
     /** Every server receives every version, so a large cluster changes its topology less often. */
@@ -38,17 +38,29 @@ final class TopologyDriver {
                         MIN_INTERVAL_MS,
                         (long) topology.getNodesCount() * topology.getShardsCount() / SHARD_RECORDS_SENT_PER_MS);
         UpdateTopology.Builder update = UpdateTopology.newBuilder().setExpectedVersion(topology.getVersion());
-        topology.getShardsList().forEach(shard -> completeChange(shard).ifPresent(update::addShards));
+        ServerStates servers = ServerStates.classifyServers(context, topology);
+        ReplicaMoveCanceller canceller = new ReplicaMoveCanceller(context, servers);
+        topology.getShardsList()
+                .forEach(shard -> completeChange(shard)
+                        .or(() -> canceller.cancelMove(shard))
+                        .ifPresent(update::addShards));
         topology.getNodesList().stream()
-                .filter(node -> hasLeft(topology, node))
+                .filter(node -> hasLeft(topology, node, servers))
                 .forEach(node -> update.addRemovedNodes(node.getId()));
-        update.addAllDiskSizes(DiskSizes.planUpdate(context));
+        update.addAllDiskSizes(repair.planDiskSizes());
         if (isEmpty(update)) {
             update.addAllShards(repair.planChanges());
+            nextRunMs = repair.isPlanning() && isEmpty(update) ? context.getNowMs() : nextRunMs;
         }
         if (!isEmpty(update)) {
             proposed = true;
-            proposer.submitAction(CoordinatorAction.newBuilder().setUpdateTopology(update), result -> proposed = false);
+            proposer.submitAction(
+                    CoordinatorAction.newBuilder()
+                            .setUpdateTopology(update)
+                            .addAllSilentServers(update.getRemovedNodesList().stream()
+                                    .filter(servers.lost()::contains)
+                                    .toList()),
+                    result -> proposed = false);
         }
     }
 
@@ -69,6 +81,7 @@ final class TopologyDriver {
                 && context.reports().getConvergedVersion(id)
                         >= context.state().membership.getPlacementVersion(id)) {
             return Optional.of(shard.toBuilder()
+                    .clearRebalancing()
                     .clearReplicas()
                     .addAllReplicas(shard.getTargetReplicasList())
                     .build());
@@ -76,13 +89,14 @@ final class TopologyDriver {
         return Optional.empty();
     }
 
-    private boolean hasLeft(Topology topology, NodeInfo node) {
+    private boolean hasLeft(Topology topology, NodeInfo node, ServerStates servers) {
         if (!node.getLeaving()) {
             return false;
         }
         return node.getRole() == NodeRole.NODE_ROLE_COORDINATOR
                 ? context.replica().hasTargetMembers()
-                : topology.getShardsList().stream()
-                        .noneMatch(shard -> shard.getReplicasList().contains(node.getId()));
+                : servers.needsReplacement(node.getId())
+                        && topology.getShardsList().stream()
+                                .noneMatch(shard -> shard.getReplicasList().contains(node.getId()));
     }
 }

@@ -8,6 +8,7 @@ import java.util.Optional;
 /** Says what a move, or a set of moves, waits for. Each text completes "waiting for". */
 final class WaitReasons {
     static final String HOLDS = "the release of every hold";
+    static final String OPERATOR = "the operator to resume it";
     static final String THROTTLE = "the job's throttle";
     static final String FREE_SLOT = "a free slot; see max_concurrent_moves";
 

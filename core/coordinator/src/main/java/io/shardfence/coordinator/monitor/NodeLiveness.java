@@ -4,6 +4,7 @@ import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ServerHeartbeat;
@@ -125,6 +126,16 @@ public final class NodeLiveness {
     public @Nullable GroupHealth findGroupHealth(int group) {
         ReceivedHealth received = healthByGroup.get(group);
         return received == null || isExpired(received.receivedMs()) ? null : received.health();
+    }
+
+    /** Returns what the leader of {@code group} recently said of {@code node}, or an empty message. */
+    public MemberHealth getMemberHealth(int group, int node) {
+        return Objects.requireNonNullElse(findGroupHealth(group), GroupHealth.getDefaultInstance())
+                .getMembersList()
+                .stream()
+                .filter(member -> member.getNode() == node)
+                .findFirst()
+                .orElse(MemberHealth.getDefaultInstance());
     }
 
     /** Describes at most {@code limit} replicas on live nodes that wait for peers before they may vote or answer. */

@@ -25,6 +25,7 @@ final class CommandValidator {
     private static final int MAX_PORT = 65_535;
     private static final long MAX_STOP_GRACE_MS = 1_000;
     private static final long MIN_REPAIR_TIMEOUT_MS = 1_000;
+    private static final long MAX_MAINTENANCE_MS = 7 * 86_400_000L;
     private static final Pattern NODE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:%-]{1,253}");
 
@@ -74,6 +75,10 @@ final class CommandValidator {
                 checkName("backup", command.getRecordBackup().getBackup());
                 problems.checkCondition(command.getRecordBackup().getEventValue() > 0, "event is required");
                 problems.checkRange("time_us", command.getRecordBackup().getTimeUs(), 0, Long.MAX_VALUE);
+            }
+            case MAINTENANCE -> {
+                checkName("node", command.getMaintenance().getNode());
+                problems.checkRange("duration_ms", command.getMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
             }
             case START_SCRUB -> {}
             case ADD_SHARDS ->

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 public final class ActiveJob {
     static final String RESHARD = "reshard";
     static final String DRAIN = "drain";
+    static final String REMOVE_NODE = "remove_node";
 
     private final ChunkRange chunks;
     Job job;
@@ -39,6 +40,10 @@ public final class ActiveJob {
 
     public boolean isDrain() {
         return job.getKind().equals(DRAIN);
+    }
+
+    public boolean isNodeRemoval() {
+        return job.getKind().equals(REMOVE_NODE);
     }
 
     /** Returns whether the operator paused the job. */

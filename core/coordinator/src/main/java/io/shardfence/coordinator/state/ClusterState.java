@@ -45,6 +45,7 @@ public final class ClusterState implements CoordinatorView {
     public final CommandActions commands;
     public final RestoreActions restores;
     public final BackupActions backups;
+    public final NodeActions nodes;
     public final PlacementRules placementRules;
     public final OwnershipHistory history;
     public final Timeline timeline;
@@ -87,6 +88,7 @@ public final class ClusterState implements CoordinatorView {
         backups = new BackupActions(context, checkpoint);
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
+        nodes = new NodeActions(this, context);
     }
 
     /** Returns the state to which the log's first action, which carries {@code spec}, is applied. */
@@ -220,7 +222,8 @@ public final class ClusterState implements CoordinatorView {
             case CONFIGURE -> commands.executeCommand(action.getConfigure(), action);
             case MARK_CAUGHT_UP -> ActionResult.of(moves.markCaughtUp(action.getMarkCaughtUp()));
             case RECORD_STALL -> ActionResult.of(moves.recordStall(action.getRecordStall()));
-            case UPDATE_TOPOLOGY -> ActionResult.of(membership.updateTopology(action.getUpdateTopology()));
+            case UPDATE_TOPOLOGY ->
+                ActionResult.of(nodes.updateTopology(action.getUpdateTopology(), action.getSilentServersList()));
             case MARK_ROLLBACK -> ActionResult.of(markRollback());
             // Skipping it would make this replica diverge from the newer one that logged it.
             case KIND_NOT_SET ->
@@ -336,7 +339,7 @@ public final class ClusterState implements CoordinatorView {
     }
 
     public List<Job> getActiveJobs() {
-        return jobs.getActive().stream().map(ActiveJob::getDescription).toList();
+        return jobs.getAllActive().stream().map(ActiveJob::getDescription).toList();
     }
 
     @Override

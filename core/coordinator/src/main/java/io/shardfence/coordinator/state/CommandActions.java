@@ -197,7 +197,8 @@ public final class CommandActions {
             case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings(), command.getKeepWindows());
             case REMOVE_RULE ->
                 state.placementRules.removeRule(command.getRemoveRule().getRule());
-            case CHANGE_NODE -> state.membership.changeNode(command.getChangeNode());
+            case CHANGE_NODE -> state.nodes.changeNode(command, action);
+            case MAINTENANCE -> state.nodes.setMaintenance(command.getMaintenance());
             case ADD_SHARDS ->
                 state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
             case BEGIN_RESTORE -> state.restores.beginRestore(command);

@@ -44,7 +44,7 @@ final class JobActions {
         boolean isInvalid =
                 plan.refusal() != null && plan.refusal().getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID;
         if (state.jobs.isBarred(command.getId()) && !isInvalid) {
-            return Outcomes.createRejected("job " + command.getId() + " was aborted before it began");
+            return createBarredOutcome(command.getId());
         }
         if (plan.refusal() != null) {
             return plan.refusal();
@@ -122,6 +122,10 @@ final class JobActions {
             return ended.getState() == JobState.JOB_STATE_COMMITTED
                     ? createTooLate(id)
                     : Outcomes.createRejected("job " + id + " was aborted");
+        }
+        if (active.isNodeRemoval() && (update.getBytesPerSecond() != 0 || update.getMaxConcurrentMoves() != 0)) {
+            return Outcomes.createRejected(
+                    "job " + id + " rebuilds replicas, which only `balancer set --server-rate` limits");
         }
         Job.Builder job = active.job.toBuilder();
         if (update.hasPaused()) {
@@ -213,6 +217,8 @@ final class JobActions {
         context.hitProbeIf(abortedCount > 0, CoordinatorProbe.ABORT_ENDS_OPEN_MOVES);
         if (job.isDrain()) {
             state.membership.setStatus(job.getShard(), ShardStatus.SHARD_STATUS_ACTIVE);
+        } else if (job.isNodeRemoval()) {
+            state.nodes.cancelRemoval(job);
         } else {
             List.copyOf(state.copies.getJobCopies(job.getId())).forEach(state.copies::remove);
         }
@@ -244,6 +250,10 @@ final class JobActions {
         job.job = job.job.toBuilder()
                 .setProgress(progress.setBytesTotal(progress.getBytesDone()))
                 .build();
+    }
+
+    static Outcome createBarredOutcome(String job) {
+        return Outcomes.createRejected("job " + job + " was aborted before it began");
     }
 
     private static Outcome createTooLate(String job) {

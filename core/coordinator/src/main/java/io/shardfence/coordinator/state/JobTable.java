@@ -15,14 +15,13 @@ public final class JobTable {
     private final StateContext context;
     private final OrderedRecords<Job> records;
     private final Map<String, ActiveJob> activeJobs = new LinkedHashMap<>();
+    private final Map<String, ActiveJob> chunkJobs = new LinkedHashMap<>();
 
     JobTable(StateContext context, CoordinatorCheckpoint checkpoint) {
         this.context = context;
         records = new OrderedRecords<>(
                 context.store, StoreKeys.JOB, StoreKeys.JOB_ORDER, Job.parser(), checkpoint.getJobCount());
-        checkpoint
-                .getJobsList()
-                .forEach(record -> activeJobs.put(record.getJob().getId(), new ActiveJob(record)));
+        checkpoint.getJobsList().forEach(record -> indexJob(new ActiveJob(record)));
     }
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
@@ -34,7 +33,20 @@ public final class JobTable {
         return records.getCount();
     }
 
+    /** Returns the active reshards and drains. */
     public Collection<ActiveJob> getActive() {
+        return Collections.unmodifiableCollection(chunkJobs.values());
+    }
+
+    /** Returns the active jobs that remove {@code server}. A repeated command with another id adds one. */
+    public List<ActiveJob> listRemovals(String server) {
+        return activeJobs.values().stream()
+                .filter(job -> job.isNodeRemoval() && job.job.getNode().equals(server))
+                .toList();
+    }
+
+    /** Returns the active jobs of every kind. */
+    public Collection<ActiveJob> getAllActive() {
         return Collections.unmodifiableCollection(activeJobs.values());
     }
 
@@ -58,7 +70,7 @@ public final class JobTable {
 
     /** Returns a reshard that reserves a chunk from {@code start} (inclusive) to {@code end} (exclusive). */
     public @Nullable ActiveJob findReservation(int start, int end) {
-        for (ActiveJob job : activeJobs.values()) {
+        for (ActiveJob job : chunkJobs.values()) {
             if (job.getChunks().getStart() < end && start < job.getChunks().getEnd()) {
                 return job;
             }
@@ -67,7 +79,7 @@ public final class JobTable {
     }
 
     void beginJob(ActiveJob job) {
-        activeJobs.put(job.getId(), job);
+        indexJob(job);
         records.append(job.getId(), job.job);
         context.traceEffect(effects -> effects.setJob(job.toRecord()));
     }
@@ -78,6 +90,7 @@ public final class JobTable {
                 .setEndTimeUs(context.timeUs)
                 .build();
         activeJobs.remove(job.getId());
+        chunkJobs.remove(job.getId());
         records.update(job.getId(), job.job);
         context.traceEffect(effects -> effects.setJob(job.toRecord()));
     }
@@ -88,5 +101,12 @@ public final class JobTable {
 
     boolean isBarred(String id) {
         return context.store.get(StoreKeys.BARRED_JOB.createKey(id)) != null;
+    }
+
+    private void indexJob(ActiveJob job) {
+        activeJobs.put(job.getId(), job);
+        if (!job.isNodeRemoval()) {
+            chunkJobs.put(job.getId(), job);
+        }
     }
 }

@@ -9,7 +9,6 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
-import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
@@ -17,6 +16,7 @@ import io.shardfence.protocol.wire.UpdateTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, the shards and the placement of their replicas. */
@@ -61,6 +61,18 @@ public final class Membership {
 
     public @Nullable NodeInfo findNode(int id) {
         return nodesById.get(id);
+    }
+
+    /** {@code id} must be that of a present node. */
+    public NodeInfo getNode(int id) {
+        return Objects.requireNonNull(nodesById.get(id));
+    }
+
+    public @Nullable NodeInfo findNode(String name) {
+        return topology.getNodesList().stream()
+                .filter(node -> node.getName().equals(name))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the ids of the nodes of {@code role} that are not leaving. */
@@ -131,22 +143,20 @@ public final class Membership {
         return outcome.build();
     }
 
-    Outcome changeNode(ChangeNodeCommand change) {
-        Topology.Builder next = topology.toBuilder();
-        Outcome outcome = planNodeChange(change, next);
-        if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
-            publishTopology(next);
-        }
-        return outcome;
+    void updateNode(NodeInfo.Builder node) {
+        publishTopology(topology.toBuilder().setNodes(topology.getNodesList().indexOf(findNode(node.getId())), node));
     }
 
     /** Applies {@code change} to {@code next}, which must hold the present topology, and changes nothing else. */
-    public Outcome planNodeChange(ChangeNodeCommand change, Topology.Builder next) {
+    Outcome planNodeChange(ChangeNodeCommand change, Topology.Builder next) {
         Outcome.Builder outcome = Outcomes.createOk();
         Outcome refusal = change.getRemove().isEmpty() ? null : NodeChanges.markLeaving(next, change);
         if (refusal == null && change.hasNode()) {
             refusal = NodeChanges.findConflict(next.getNodesList(), change.getNode());
-            next.addNodes(change.getNode().toBuilder().setId(lastNodeId + 1).setLeaving(false));
+            next.addNodes(change.getNode().toBuilder()
+                    .setId(lastNodeId + 1)
+                    .setLeaving(false)
+                    .clearMaintenanceEndTimeUs());
             outcome.setNodeId(lastNodeId + 1);
         }
         if (refusal == null) {
@@ -162,7 +172,7 @@ public final class Membership {
                 .orElseThrow();
     }
 
-    private void publishTopology(Topology.Builder next) {
+    void publishTopology(Topology.Builder next) {
         topology = next.setVersion(topology.getVersion() + 1).build();
         indexTopology();
     }

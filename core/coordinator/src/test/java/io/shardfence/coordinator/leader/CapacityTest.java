@@ -125,8 +125,10 @@ class CapacityTest {
     @Test
     void lostReplicaWaitsForAServerWithRoom() {
         CoordinatorCluster cluster = createCluster(Specs.createSpec(4, 100), 100, 4_000, 4_000, 4_000, 1_000);
+        cluster.releaseInitialHold();
+
         cluster.runSuccessfully(Commands.createNodeChange(
-                "remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
+                "remove", ChangeNodeCommand.newBuilder().setRemove("node-4").setForce(true)));
         cluster.scheduler.runFor(3_000);
         assertThat(cluster.getStatus().getPendingReplicaWorkList())
                 .containsExactly("no live server has room for the replica of shard 0 on node-4");

@@ -31,6 +31,8 @@ class HealingTest {
         cluster.waitUntil(() -> countHosts(cluster).allMatch(count -> count == 2));
 
         cluster.shards.deadServers.clear();
+        cluster.releaseInitialHold();
+
         cluster.scheduler.runFor(600);
         cluster.waitUntilBalanced();
 
@@ -40,6 +42,8 @@ class HealingTest {
     @Test
     void clusterIsNotBalancedWhileReplicasMove() {
         CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(4, 1, 1, 1, 1));
+        cluster.releaseInitialHold();
+
         cluster.waitUntilBalanced();
         cluster.shards.maxConvergedVersion = cluster.getView().getTopology().getVersion();
 
@@ -56,6 +60,8 @@ class HealingTest {
     void dryRunOfARemovalPredictsEachServersReplicas() {
         CoordinatorCluster cluster = new CoordinatorCluster(
                 Specs.createSpec(6, IntStream.range(0, 70).map(shard -> 1).toArray()));
+        cluster.releaseInitialHold();
+
         cluster.waitUntilBalanced();
         ChangeNodeCommand.Builder removal = ChangeNodeCommand.newBuilder().setRemove("node-4");
 

@@ -32,14 +32,16 @@ class TopologyDriverTest {
             cluster.scheduler.runFor(3_000);
             cluster.stepDown();
         }
-        assertThat(countReplicas(4)).isEqualTo(18);
+        assertThat(cluster.countReplicas(4)).isEqualTo(18);
         cluster.scheduler.runFor(5_000);
-        assertThat(countReplicas(4)).isLessThan(18);
-        cluster.waitUntil(() -> countReplicas(4) == 0);
-        cluster.waitUntil(() -> IntStream.of(5, 6, 7).allMatch(server -> countLeaders(server) == 8));
+        assertThat(cluster.countReplicas(4)).isLessThan(18);
+        cluster.waitUntil(() -> cluster.countReplicas(4) == 0);
+        cluster.releaseInitialHold();
+
+        cluster.waitUntil(() -> IntStream.of(5, 6, 7).allMatch(server -> cluster.countLeaders(server) == 8));
         cluster.shards.deadServers.clear();
-        cluster.waitUntil(() ->
-                IntStream.of(4, 5, 6, 7).allMatch(server -> countReplicas(server) == 18 && countLeaders(server) == 6));
+        cluster.waitUntil(() -> IntStream.of(4, 5, 6, 7)
+                .allMatch(server -> cluster.countReplicas(server) == 18 && cluster.countLeaders(server) == 6));
         assertThat(cluster.getView().getMapVersion()).isZero();
     }
 
@@ -56,6 +58,8 @@ class TopologyDriverTest {
 
     @Test
     void replacedServerLeavesOnceItHostsNothing() {
+        cluster.releaseInitialHold();
+
         ChangeNodeCommand.Builder change = ChangeNodeCommand.newBuilder()
                 .setRemove("node-4")
                 .setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER));
@@ -64,13 +68,15 @@ class TopologyDriverTest {
                         .getNodeId())
                 .isEqualTo(8);
         cluster.waitUntil(() -> !getNodeIds().contains(4));
-        assertThat(countReplicas(4)).isZero();
-        cluster.waitUntil(() -> countReplicas(8) == 18);
+        assertThat(cluster.countReplicas(4)).isZero();
+        cluster.waitUntil(() -> cluster.countReplicas(8) == 18);
     }
 
     /** The model's race stale-convergence-counts. */
     @Test
     void convergenceToEarlierTargetsReleasesNoReplica() {
+        cluster.releaseInitialHold();
+
         cluster.shards.maxConvergedVersion = cluster.getView().getTopology().getVersion();
 
         cluster.runSuccessfully(Commands.createNodeChange(
@@ -166,17 +172,5 @@ class TopologyDriverTest {
 
     private List<ShardInfo> getShards() {
         return cluster.getView().getTopology().getShardsList();
-    }
-
-    private long countReplicas(int server) {
-        return getShards().stream()
-                .filter(shard -> shard.getReplicasList().contains(server))
-                .count();
-    }
-
-    private long countLeaders(int server) {
-        return getShards().stream()
-                .filter(shard -> shard.getTargetReplicas(0) == server)
-                .count();
     }
 }

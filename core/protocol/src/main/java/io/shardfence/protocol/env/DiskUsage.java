@@ -12,6 +12,10 @@ public record DiskUsage(
         long capacityBytes, long freeBytes, long liveTableBytes, long compactionDebtBytes, long reserveBytes) {
     /** Returns the free space that the table files of copies leave, so that they cause no refused write. */
     public long getMarginBytes() {
+        return getMarginBytes(reserveBytes);
+    }
+
+    public static long getMarginBytes(long reserveBytes) {
         return reserveBytes * 5 / 2;
     }
 }

@@ -1,6 +1,7 @@
 package io.shardfence.protocol.env;
 
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The one store of a process. It has no write-ahead log, because the Raft log is one. After a crash it holds some prefix
@@ -35,6 +36,12 @@ public interface StateStore extends KeyValueStore {
     long getOldestReadId();
 
     DiskUsage getDiskUsage();
+
+    /**
+     * Estimates the space that {@code range} takes after compression, with its old versions. Rows that are still in
+     * memory count uncompressed. The callback may run within the call.
+     */
+    void estimateStoredBytes(KeyRange range, LongConsumer onEstimate);
 
     /** Returns the files that this store exports to and ingests from. */
     TableFiles getTableFiles();

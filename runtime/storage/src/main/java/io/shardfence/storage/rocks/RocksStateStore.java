@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -133,6 +134,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         threads.checkRunning();
         keys.forEach(RocksStateStore::checkKey);
         reader.read(overlay, keys, maxBytes, onValues);
+    }
+
+    @Override
+    public void estimateStoredBytes(KeyRange range, LongConsumer onEstimate) {
+        threads.readers.submit(() -> {
+            long byteCount = database.estimateStoredBytes(range);
+            threads.runOnLogicThread(() -> onEstimate.accept(byteCount));
+        });
     }
 
     @Override

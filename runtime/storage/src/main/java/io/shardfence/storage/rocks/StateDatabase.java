@@ -186,9 +186,18 @@ final class StateDatabase {
 
     /** Returns the compressed size of {@code range} in the table files, including deleted and overwritten rows. */
     long estimateTableBytes(KeyRange range) {
+        return estimateBytes(range, SizeApproximationFlag.INCLUDE_FILES);
+    }
+
+    /** Adds the memtables to {@link #estimateTableBytes}. */
+    long estimateStoredBytes(KeyRange range) {
+        return estimateBytes(range, SizeApproximationFlag.INCLUDE_FILES, SizeApproximationFlag.INCLUDE_MEMTABLES);
+    }
+
+    private long estimateBytes(KeyRange range, SizeApproximationFlag... flags) {
         try (Slice start = new Slice(range.start());
                 Slice end = new Slice(range.end())) {
-            return rocks.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+            return rocks.getApproximateSizes(List.of(new Range(start, end)), flags)[0];
         }
     }
 

@@ -1,0 +1,59 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.coordinator.state.FailureDomain;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ShardStatus;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Describes the risks that need no action of the coordinator, but that the operator should know of. */
+record PlacementWarnings(LeaderContext context) {
+    private static final int MAX_LISTED_SERVER_COUNT = 10;
+
+    List<String> describeWarnings() {
+        Stream<String> maintenance = context.state().getTopology().getNodesList().stream()
+                .filter(node -> ServerStates.isInMaintenance(context, node))
+                .limit(MAX_LISTED_SERVER_COUNT)
+                .map(node -> node.getName() + " is in maintenance, and is not repaired before "
+                        + Instant.ofEpochSecond(node.getMaintenanceEndTimeUs() / 1_000_000));
+        return Stream.concat(describeSpread().stream(), maintenance).toList();
+    }
+
+    /** Names the shards that depend on one zone or host, unless the cluster has only one. */
+    List<String> describeSpread() {
+        return Arrays.stream(FailureDomain.values())
+                .filter(this::hasSeveral)
+                .flatMap(kind -> describeSpread(kind).stream())
+                .toList();
+    }
+
+    private boolean hasSeveral(FailureDomain kind) {
+        return context.state().getTopology().getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .map(kind::getName)
+                .distinct()
+                .skip(1)
+                .findAny()
+                .isPresent();
+    }
+
+    private Optional<String> describeSpread(FailureDomain kind) {
+        List<String> examples = context.state().getTopology().getShardsList().stream()
+                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED)
+                .flatMap(shard -> kind
+                        .findCritical(context.state().membership::getNode, shard.getTargetReplicasList())
+                        .map(domain -> "shard " + shard.getId() + " has no quorum without " + domain)
+                        .stream())
+                .toList();
+        return examples.stream()
+                .findFirst()
+                .map(first -> examples.size() == 1
+                        ? first
+                        : first + "; " + examples.size() + " shards depend on one "
+                                + kind.name().toLowerCase(Locale.ROOT));
+    }
+}

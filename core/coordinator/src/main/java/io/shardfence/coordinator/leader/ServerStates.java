@@ -1,0 +1,55 @@
+package io.shardfence.coordinator.leader;
+
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Topology;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The servers by what placement may do with them. A server that has only just fallen silent is in no set.
+ *
+ * @param available may receive replicas and leadership
+ * @param lost are silent, and their replicas are rebuilt even under a hold
+ * @param leaving still run, and no hold or pause bars their removal
+ * @param inMaintenance keep their replicas, but lead no shard
+ */
+record ServerStates(Set<Integer> available, Set<Integer> lost, Set<Integer> leaving, Set<Integer> inMaintenance) {
+    /** The operator has given up a server that is leaving, so the repair timeout does not apply to it. */
+    private static final long LEAVING_SILENCE_TIMEOUT_MS = 1_000;
+
+    static ServerStates classifyServers(LeaderContext context, Topology topology) {
+        ServerStates states = new ServerStates(
+                new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+        topology.getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .forEach(node -> states.addServer(context, node));
+        return states;
+    }
+
+    static boolean isInMaintenance(LeaderContext context, NodeInfo node) {
+        return node.hasMaintenanceEndTimeUs() && node.getMaintenanceEndTimeUs() > context.getNowUs();
+    }
+
+    boolean needsReplacement(int server) {
+        return lost.contains(server) || leaving.contains(server);
+    }
+
+    private void addServer(LeaderContext context, NodeInfo node) {
+        int id = node.getId();
+        long silentMs = context.liveness().getSilentMs(id);
+        if (node.getLeaving()) {
+            if (silentMs >= LEAVING_SILENCE_TIMEOUT_MS) {
+                lost.add(id);
+            } else if (context.state().nodes.canContinueRemoval(node)) {
+                leaving.add(id);
+            }
+        } else if (isInMaintenance(context, node)) {
+            inMaintenance.add(id);
+        } else if (silentMs >= context.state().getSettings().getRepairTimeoutMs()) {
+            lost.add(id);
+        } else if (context.liveness().isAlive(id)) {
+            available.add(id);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.shardfence.coordinator.state;
+
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.NodeInfo;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** A kind of set of servers that can fail together. */
+public enum FailureDomain {
+    ZONE,
+    HOST;
+
+    public String getName(NodeInfo node) {
+        return this == ZONE ? node.getZone() : node.getHost();
+    }
+
+    /** Describes the domain of this kind without which {@code replicas} have no quorum, such as "zone a". */
+    public Optional<String> findCritical(IntFunction<NodeInfo> getNode, List<Integer> replicas) {
+        return Topologies.findCriticalDomain(replicas.stream()
+                        .map(node -> getName(getNode.apply(node)))
+                        .toList())
+                .map(domain -> name().toLowerCase(Locale.ROOT) + " " + (domain.isEmpty() ? "(unnamed)" : domain));
+    }
+
+    /** Describes a domain that the quorum of {@code after} depends on, if that of {@code before} depends on none of its kind. */
+    public static Optional<String> findNewlyCritical(
+            IntFunction<NodeInfo> getNode, List<Integer> before, List<Integer> after) {
+        return Arrays.stream(values())
+                .filter(kind -> kind.findCritical(getNode, before).isEmpty())
+                .flatMap(kind -> kind.findCritical(getNode, after).stream())
+                .findFirst();
+    }
+}

@@ -1,0 +1,174 @@
+package io.shardfence.coordinator.state;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.ReplicaPlacement;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobProgress;
+import io.shardfence.protocol.wire.JobRecord;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.MaintenanceCommand;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.UpdateTopology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Adds and removes nodes, keeps the jobs that remove servers, and begins and ends their maintenance. */
+public final class NodeActions {
+    private static final int MAX_REMOVAL_COUNT_PER_SERVER = 16;
+    private static final String FORCE_ADVICE = "; add a server first, or use --force";
+
+    private final ClusterState state;
+    private final StateContext context;
+
+    NodeActions(ClusterState state, StateContext context) {
+        this.state = state;
+        this.context = context;
+    }
+
+    /**
+     * Applies {@code change} to {@code next}, which must hold the present topology, and changes nothing else.
+     * {@code action} has what only the leader knows of the servers.
+     */
+    public Outcome planChange(ChangeNodeCommand change, CoordinatorAction action, Topology.Builder next) {
+        Outcome outcome = state.membership.planNodeChange(change, next);
+        NodeInfo server = findRemovedServer(change, action);
+        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK || server == null || change.getForce()) {
+            return outcome;
+        }
+        return findSpreadRefusal(server, next.build(), action.getSilentServersList())
+                .or(() -> Optional.of(action.getCapacityRefusal()).filter(reason -> !reason.isEmpty()))
+                .map(reason -> Outcomes.createRejected(reason + FORCE_ADVICE))
+                .orElse(outcome);
+    }
+
+    /** Returns whether no hold and no pause bars the removal of the leaving {@code node}. One without a job has neither. */
+    public boolean canContinueRemoval(NodeInfo node) {
+        return state.jobs.listRemovals(node.getName()).stream().allMatch(job -> state.canOpenMoves(job.getId()));
+    }
+
+    Outcome changeNode(Command command, CoordinatorAction action) {
+        ChangeNodeCommand change = command.getChangeNode();
+        boolean beginsJob = findRemovedServer(change, action) != null;
+        if (beginsJob && state.jobs.isBarred(command.getId())) {
+            return JobActions.createBarredOutcome(command.getId());
+        }
+        if (state.jobs.listRemovals(change.getRemove()).size() >= MAX_REMOVAL_COUNT_PER_SERVER) {
+            return Outcomes.createRejected(MAX_REMOVAL_COUNT_PER_SERVER + " jobs already remove " + change.getRemove()
+                    + ", which is the limit");
+        }
+        Topology.Builder next = state.getTopology().toBuilder();
+        Outcome outcome = planChange(change, action, next);
+        if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+            state.membership.publishTopology(next);
+            if (beginsJob) {
+                beginRemoval(command, action.getRemovalProgress());
+            }
+        }
+        return outcome;
+    }
+
+    /** A removal commits in the step that removes its server. Under a hold or a pause, only one of {@code lostServers} may go. */
+    boolean updateTopology(UpdateTopology update, List<Integer> lostServers) {
+        List<NodeInfo> removedNodes = state.getTopology().getNodesList().stream()
+                .filter(node -> update.getRemovedNodesList().contains(node.getId()))
+                .toList();
+        boolean isAllowed =
+                removedNodes.stream().allMatch(node -> lostServers.contains(node.getId()) || canContinueRemoval(node));
+        if (!isAllowed || !state.membership.updateTopology(update)) {
+            return false;
+        }
+        removedNodes.forEach(node -> state.jobs.listRemovals(node.getName()).forEach(this::commitRemoval));
+        return true;
+    }
+
+    /** Keeps the server of the {@code aborted} job, unless its replacement has taken its address. */
+    void cancelRemoval(ActiveJob aborted) {
+        NodeInfo server = Objects.requireNonNull(state.membership.findNode(aborted.job.getNode()));
+        state.jobs.listRemovals(server.getName()).stream()
+                .filter(job -> !job.getId().equals(aborted.getId()))
+                .forEach(job -> state.jobs.endJob(job, JobState.JOB_STATE_ABORTED));
+        List<NodeInfo> otherNodes = state.getTopology().getNodesList().stream()
+                .filter(node -> node.getId() != server.getId())
+                .toList();
+        if (NodeChanges.findConflict(otherNodes, server) == null) {
+            state.membership.updateNode(server.toBuilder().setLeaving(false));
+        }
+    }
+
+    Outcome setMaintenance(MaintenanceCommand maintenance) {
+        NodeInfo node = state.membership.findNode(maintenance.getNode());
+        if (node == null) {
+            return Outcomes.createNotFound("node " + maintenance.getNode() + " does not exist");
+        }
+        if (node.getRole() != NodeRole.NODE_ROLE_SERVER) {
+            return Outcomes.createRejected("node " + node.getName()
+                    + " is a coordinator, which is never rebuilt elsewhere; check `node can-restart` and restart it");
+        }
+        state.membership.updateNode(
+                maintenance.getDurationMs() == 0
+                        ? node.toBuilder().clearMaintenanceEndTimeUs()
+                        : node.toBuilder()
+                                .setMaintenanceEndTimeUs(context.timeUs + 1000 * maintenance.getDurationMs()));
+        return Outcomes.createOk().build();
+    }
+
+    /** Returns the server whose removal {@code change} begins as a job, or null. */
+    private @Nullable NodeInfo findRemovedServer(ChangeNodeCommand change, CoordinatorAction action) {
+        NodeInfo node = state.membership.findNode(change.getRemove());
+        return action.hasRemovalProgress() && node != null && node.getRole() == NodeRole.NODE_ROLE_SERVER ? node : null;
+    }
+
+    private Optional<String> findSpreadRefusal(NodeInfo server, Topology next, List<Integer> lostServers) {
+        List<Integer> candidates = new ArrayList<>(Membership.getMembers(next, NodeRole.NODE_ROLE_SERVER));
+        candidates.removeAll(lostServers);
+        ReplicaPlacement placement = new ReplicaPlacement(next);
+        Membership planned = new Membership(
+                CoordinatorCheckpoint.newBuilder().setTopology(next).build());
+        return next.getShardsList().stream()
+                .filter(shard -> shard.getTargetReplicasList().contains(server.getId()))
+                .flatMap(shard -> placement
+                        .chooseReplacement(shard.getTargetReplicasList(), server.getId(), candidates)
+                        .map(successor ->
+                                Topologies.substituteReplica(shard.getTargetReplicasList(), server.getId(), successor))
+                        .flatMap(after ->
+                                FailureDomain.findNewlyCritical(planned::getNode, shard.getTargetReplicasList(), after))
+                        .map(domain -> "without " + server.getName() + ", shard " + shard.getId()
+                                + " would have its majority in " + domain)
+                        .stream())
+                .findFirst();
+    }
+
+    private void beginRemoval(Command command, JobProgress progress) {
+        Job.Builder job = Job.newBuilder()
+                .setId(command.getId())
+                .setKind(ActiveJob.REMOVE_NODE)
+                .setState(JobState.JOB_STATE_RUNNING)
+                .setNode(command.getChangeNode().getRemove())
+                .setForce(command.getChangeNode().getForce())
+                .setProgress(progress)
+                .setBeginTimeUs(context.timeUs);
+        state.jobs.beginJob(new ActiveJob(JobRecord.newBuilder().setJob(job).build()));
+    }
+
+    private void commitRemoval(ActiveJob job) {
+        JobProgress progress = job.job.getProgress();
+        job.job = job.job.toBuilder()
+                .setProgress(progress.toBuilder()
+                        .setReplicasDone(progress.getReplicasTotal())
+                        .setBytesDone(progress.getBytesTotal()))
+                .build();
+        state.jobs.endJob(job, JobState.JOB_STATE_COMMITTED);
+    }
+}

@@ -1,0 +1,150 @@
+package io.shardfence.coordinator.leader;
+
+import static io.shardfence.coordinator.fixture.FullClusters.FIRST_SERVER;
+import static io.shardfence.coordinator.fixture.FullClusters.SHARD_BYTES;
+import static io.shardfence.coordinator.fixture.FullClusters.createCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobState;
+import org.junit.jupiter.api.Test;
+
+class NodeRemovalTest {
+    private static final long REBUILD_DURATION_MS = 20_000;
+
+    @Test
+    void removalIsAJobWithProgressThatSurvivesALeaderChange() {
+        CoordinatorCluster cluster = beginSlowRemoval();
+        cluster.stepDown();
+
+        Job running = cluster.getStatus().getActiveJobs(0);
+        assertThat(running.getKind()).isEqualTo("remove_node");
+        assertThat(running.getNode()).isEqualTo("node-4");
+        assertThat(running.getProgress().getReplicasTotal()).isEqualTo(3);
+        assertThat(running.getForecast().getBytesRemaining()).isEqualTo(3 * SHARD_BYTES);
+
+        cluster.waitUntilCommitted("remove");
+        assertThat(cluster.getJob("remove").getProgress().getBytesDone()).isEqualTo(3 * SHARD_BYTES);
+        assertThat(cluster.getView().getTopology().getNodesList()).noneMatch(node -> node.getId() == FIRST_SERVER);
+    }
+
+    @Test
+    void stopPausesARemovalAndStartResumesIt() {
+        CoordinatorCluster cluster = beginSlowRemoval();
+
+        cluster.runSuccessfully(Commands.createStop("stop"));
+
+        assertServerIsKept(cluster, JobState.JOB_STATE_PAUSED);
+        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.waitUntilCommitted("remove");
+    }
+
+    @Test
+    void abortKeepsTheServerEvenIfAnotherJobRemovesItToo() {
+        CoordinatorCluster cluster = beginSlowRemoval();
+        cluster.runSuccessfully(Commands.createNodeChange("again", createRemoval()));
+
+        cluster.runSuccessfully(Commands.createAbort("abort", "again"));
+        cluster.stepDown();
+
+        assertServerIsKept(cluster, JobState.JOB_STATE_ABORTED);
+        cluster.waitUntilBalanced();
+    }
+
+    @Test
+    void abortThatOvertakesTheCommandBarsIt() {
+        CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
+        cluster.runCommand(Commands.createAbort("abort", "remove"));
+
+        assertThat(getRefusal(cluster)).isEqualTo("job remove was aborted before it began");
+    }
+
+    @Test
+    void deadServerIsRemovedUnderAHold() {
+        CoordinatorCluster cluster = beginSlowRemoval();
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        assertServerIsKept(cluster, JobState.JOB_STATE_PAUSED);
+
+        cluster.shards.deadServers.add(FIRST_SERVER);
+
+        cluster.waitUntilCommitted("remove");
+    }
+
+    @Test
+    void removalOfAZonesOnlyServerNeedsForce() {
+        CoordinatorCluster cluster = createCluster(5, 4, 3, 0.3);
+        ChangeNodeCommand.Builder removal = createRemoval().setRemove("node-6");
+        String expected = "without node-6, shard 0 would have its majority in zone zone-.*--force";
+
+        assertThat(cluster.runRequest(AdminRequest.newBuilder().setNodePlan(removal))
+                        .getError()
+                        .getReason())
+                .matches(expected);
+        assertThat(cluster.runCommand(Commands.createNodeChange("remove", removal))
+                        .getOutcome()
+                        .getReason())
+                .matches(expected);
+        assertThat(cluster.getStatus().getPlacementWarningsList()).isEmpty();
+
+        cluster.runSuccessfully(Commands.createNodeChange("forced", removal.setForce(true)));
+        cluster.waitUntilCommitted("forced");
+        assertThat(cluster.getStatus().getPlacementWarningsList())
+                .singleElement()
+                .asString()
+                .endsWith("4 shards depend on one zone");
+    }
+
+    @Test
+    void removalWaitsWhileTheOtherServerOfItsZoneIsDown() {
+        CoordinatorCluster cluster = createCluster(4, 4, 3, 0.3);
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval()));
+        cluster.runSuccessfully(Commands.createMaintenance("maintenance", "node-7", 3_600_000));
+        cluster.shards.deadServers.add(7);
+        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.scheduler.runFor(REBUILD_DURATION_MS);
+
+        assertThat(cluster.shards.getRebuiltBytes()).isZero();
+        assertThat(cluster.getJob("remove").getWaitingFor()).startsWith("a server that can take its replicas");
+    }
+
+    @Test
+    void removalMakesRoomForItsReplicasOrIsRejectedWithTheNumbers() {
+        assertThat(getRefusal(createCluster(4, 4, 1, 0.8)))
+                .contains("node-4 stores about 4800.0 MiB", "have room for 2700.0 MiB");
+
+        CoordinatorCluster cluster = createCluster(12, 12, 1, 0.76);
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval()));
+        cluster.waitUntilCommitted("remove");
+    }
+
+    private static CoordinatorCluster beginSlowRemoval() {
+        CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
+        cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval()));
+        cluster.waitUntil(() -> cluster.shards.getRebuiltBytes() > 0);
+        return cluster;
+    }
+
+    private static void assertServerIsKept(CoordinatorCluster cluster, JobState expectedState) {
+        cluster.scheduler.runFor(2 * REBUILD_DURATION_MS);
+        assertThat(cluster.countReplicas(FIRST_SERVER)).isEqualTo(3);
+        assertThat(cluster.getView().getTopology().getShardsList()).noneMatch(Topologies::isChangingReplicas);
+        assertThat(cluster.getJob("remove").getState()).isEqualTo(expectedState);
+    }
+
+    private static String getRefusal(CoordinatorCluster cluster) {
+        return cluster.runCommand(Commands.createNodeChange("remove", createRemoval()))
+                .getOutcome()
+                .getReason();
+    }
+
+    private static ChangeNodeCommand.Builder createRemoval() {
+        return ChangeNodeCommand.newBuilder().setRemove("node-4");
+    }
+}

@@ -1,0 +1,155 @@
+package io.shardfence.coordinator.leader;
+
+import static io.shardfence.coordinator.fixture.FullClusters.FIRST_SERVER;
+import static io.shardfence.coordinator.fixture.FullClusters.REPAIR_TIMEOUT_MS;
+import static io.shardfence.coordinator.fixture.FullClusters.SHARD_BYTES;
+import static io.shardfence.coordinator.fixture.FullClusters.createCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.DailyWindows;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Settings;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaRepairTest {
+    private static final long LONG_OUTAGE_MS = 3 * REPAIR_TIMEOUT_MS;
+
+    @ParameterizedTest
+    @CsvSource({"12, 1, 0.74", "12, 3, 0.74", "12, 1, 0.80", "13, 1, 0.76", "40, 3, 0.82"})
+    void deadServerIsRepairedAlthoughNoServerHasRoomForAReplica(int serverCount, int zoneCount, double fullness) {
+        CoordinatorCluster cluster = createCluster(serverCount, serverCount, zoneCount, fullness);
+
+        cluster.shards.deadServers.add(FIRST_SERVER);
+
+        waitUntilRepaired(cluster);
+    }
+
+    @Test
+    void repairMakesRoomOutsideTheDailyWindowsAndAcrossTermsButNotUnderAHold() {
+        CoordinatorCluster cluster = createCluster(12, 12, 1, 0.76);
+        cluster.runSuccessfully(Commands.createSettingsUpdate(
+                "windows",
+                Settings.newBuilder().setSchedule(DailyWindows.newBuilder().addWindows("01:00-02:00"))));
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        cluster.shards.deadServers.add(FIRST_SERVER);
+        cluster.scheduler.runFor(LONG_OUTAGE_MS);
+        cluster.stepDown();
+
+        assertThat(cluster.getView().getMapVersion()).isZero();
+        assertThat(cluster.getStatus().getPendingReplicaWorkList())
+                .hasSize(3)
+                .allMatch(text ->
+                        text.matches("chunk moves must make room on node-.* they wait for the release of every hold"));
+
+        cluster.runSuccessfully(Commands.createStart("start"));
+        waitUntilRepaired(cluster);
+    }
+
+    @Test
+    void replicaNeedsOnlyTheSpaceThatItTakesOnItsPeers() {
+        CoordinatorCluster cluster = createCluster(4, 1, 1, 0.5);
+        cluster.shards.storedRatiosByShard.put(0, 0.15);
+        cluster.shards.diskBytesByServer.put(FIRST_SERVER + 3, SHARD_BYTES / 6);
+
+        cluster.shards.deadServers.add(FIRST_SERVER);
+
+        waitUntilRepaired(cluster);
+    }
+
+    @Test
+    void garbageOnHalfOccupiedDisksMovesNoReplica() {
+        CoordinatorCluster cluster = createCluster(7, 8, 1, 0.1);
+        // A new capacity makes the coordinator measure each disk anew.
+        long diskBytes = 2 * cluster.shards.diskBytesByServer.get(FIRST_SERVER);
+        cluster.shards.diskBytesByServer.replaceAll((server, previous) -> diskBytes);
+        cluster.shards
+                .diskBytesByServer
+                .keySet()
+                .forEach(server -> cluster.shards.otherBytesByServer.put(server, diskBytes / 2));
+        Random random = new Random(1);
+
+        for (int second = 0; second < 120; second++) {
+            cluster.scheduler.runFor(1_000);
+            cluster.shards.otherBytesByServer.replaceAll(
+                    (server, previous) -> diskBytes / 2 + random.nextLong(diskBytes / 5));
+        }
+
+        assertThat(cluster.shards.getRebuiltBytes()).isZero();
+    }
+
+    @Test
+    void lastingLossOfUsableSpaceMovesReplicasAfterTheQuietPeriod() {
+        CoordinatorCluster cluster = createCluster(4, 4, 1, 0.1);
+        cluster.shards.otherBytesByServer.put(FIRST_SERVER, cluster.shards.diskBytesByServer.get(FIRST_SERVER) * 2 / 3);
+
+        cluster.scheduler.runFor(DiskSizes.QUIET_PERIOD_MS - 1_000);
+        assertThat(cluster.shards.getRebuiltBytes()).isZero();
+
+        cluster.waitUntil(() -> cluster.countReplicas(FIRST_SERVER) < 3);
+    }
+
+    @Test
+    void holdCancelsAndWithholdsOptionalMovesUnlessItIsShort() {
+        CoordinatorCluster cluster = createCluster(3, 4, 1, 0.3);
+        cluster.shards.rebuildDurationMs = 30_000;
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(7, NodeRole.NODE_ROLE_SERVER))));
+        cluster.waitUntil(() -> cluster.countReplicas(7) == 3);
+
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        cluster.scheduler.runFor(2_000);
+        assertThat(cluster.countReplicas(7)).isEqualTo(3);
+        cluster.scheduler.runFor(40_000);
+
+        assertThat(cluster.countReplicas(7)).isZero();
+        assertThat(cluster.getStatus().getPendingReplicaWorkList())
+                .containsExactly("optional moves of replicas or leaders wait for the release of every hold");
+        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.waitUntilBalanced();
+        assertThat(cluster.countReplicas(7)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.76})
+    void returnedServerKeepsItsReplicas(double fullness) {
+        CoordinatorCluster cluster = createCluster(12, 12, 1, fullness);
+        cluster.shards.rebuildDurationMs = 60_000;
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        List<Set<Integer>> expected = listPlacements(cluster);
+        cluster.shards.deadServers.add(FIRST_SERVER);
+        cluster.scheduler.runFor(LONG_OUTAGE_MS);
+        assertThat(cluster.getStatus().getPendingReplicaWorkList()).isNotEmpty();
+
+        cluster.shards.deadServers.clear();
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(listPlacements(cluster)).isEqualTo(expected);
+        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.waitUntilBalanced();
+        assertThat(cluster.getView().getMapVersion()).isZero();
+    }
+
+    private static List<Set<Integer>> listPlacements(CoordinatorCluster cluster) {
+        return cluster.getView().getTopology().getShardsList().stream()
+                .map(shard -> Set.copyOf(shard.getReplicasList()))
+                .toList();
+    }
+
+    private static void waitUntilRepaired(CoordinatorCluster cluster) {
+        cluster.scheduler.repeat(
+                250,
+                () -> cluster.shards.diskBytesByServer.forEach((server, diskBytes) ->
+                        assertThat(cluster.shards.getStoredBytes(server)).isLessThanOrEqualTo(diskBytes * 95 / 100)));
+        cluster.waitUntil(() -> cluster.countReplicas(FIRST_SERVER) == 0);
+    }
+}
