@@ -10,8 +10,10 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -77,12 +79,21 @@ class FullDiskTest {
     @Test
     void replicaLeavesASmallDiskIfOtherServersHaveLargeOnes() {
         startCluster(6);
+        // The balancer's chunk moves are outside this window.
+        simulation.requireOutcome(
+                Commands.createSettingsUpdate(
+                        "windows",
+                        Settings.newBuilder()
+                                .setSchedule(DailyWindows.newBuilder().addWindows("01:00-02:00"))),
+                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("initial-start"), OUTCOME_STATUS_OK);
         SimulatedNode follower = replicas.get(2);
         follower.getDisk().setCapacity(CAPACITY_BYTES);
 
         assertThat(writeRows(OPERATION_KIND_SET, OVERFILL_ROW_COUNT)).isEqualTo(OVERFILL_ROW_COUNT);
         assertThat(follower.isRunning()).isTrue();
         assertThat(getReplicas(0)).hasSize(3).doesNotContain(follower);
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
         beginReshard();
         waitForCommit();
         assertThat(follower.getDisk().getUsedByteCount()).isLessThan(CAPACITY_BYTES / 2);
@@ -93,6 +104,11 @@ class FullDiskTest {
     void jobFreesADonorWhoseDisksAreAllNearlyFull(boolean isDrain) {
         startClusterWithCapacity(CAPACITY_BYTES * 3 / 2);
         replicas.forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES));
+        // With short logs the rows alone fill the disks, so no later flush frees space.
+        cluster.getScheduler()
+                .repeat(
+                        WRITE_INTERVAL_MS,
+                        () -> replicas.forEach(node -> node.getRaftHost().requestFlush()));
         int rowCount = writeRows(OPERATION_KIND_SET, 2 * ROWS_PER_DISK);
         assertThat(rowCount).isBetween(ROWS_PER_DISK * 8 / 10, ROWS_PER_DISK);
         cluster.getScheduler().runFor(TIMEOUT_MS);

@@ -112,6 +112,7 @@ class RegressionTest {
 
     @Test
     void leaderWithAStaleTopologyDoesNotRevertAReplicaChange() {
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
         List<Integer> replicas = cluster.getTopology().getShards(0).getTargetReplicasList();
         SimulatedNode stale = cluster.getNode(replicas.get(0));
         SimulatedNode removed = cluster.getNode(replicas.get(2));

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactionStyle;
@@ -33,6 +35,30 @@ class RocksStateStoreTest {
 
     @TempDir
     private Path directory;
+
+    @Test
+    void storedBytesOfARangeFollowItsCompression() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            Random random = new Random(1);
+            for (int row = 0; row < ROW_COUNT; row++) {
+                byte[] incompressible = new byte[1_000];
+                random.nextBytes(incompressible);
+                driver.store.put(StoreDriver.createKey(0, row), incompressible);
+                driver.store.put(StoreDriver.createKey(1, row), new byte[1_000]);
+            }
+            driver.flush();
+            Map<Integer, Long> bytesByPrefix = new TreeMap<>();
+
+            for (int prefix : List.of(0, 1)) {
+                KeyRange range = new KeyRange(StoreDriver.createKey(prefix, 0), StoreDriver.createKey(prefix + 1, 0));
+                driver.store.estimateStoredBytes(range, byteCount -> bytesByPrefix.put(prefix, byteCount));
+            }
+
+            driver.pollUntil(() -> bytesByPrefix.size() == 2);
+            assertThat(bytesByPrefix.get(0)).isBetween(ROW_COUNT * 950L, ROW_COUNT * 1_100L);
+            assertThat(bytesByPrefix.get(1)).isBetween(1L, ROW_COUNT * 100L);
+        }
+    }
 
     @Test
     void failedFlushFailsTheLogicInsteadOfCompleting() throws IOException {
