@@ -104,13 +104,11 @@ class FullDiskTest {
     void jobFreesADonorWhoseDisksAreAllNearlyFull(boolean isDrain) {
         startClusterWithCapacity(CAPACITY_BYTES * 3 / 2);
         replicas.forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES));
-        // With short logs the rows alone fill the disks, so no later flush frees space.
-        cluster.getScheduler()
-                .repeat(
-                        WRITE_INTERVAL_MS,
-                        () -> replicas.forEach(node -> node.getRaftHost().requestFlush()));
+
         int rowCount = writeRows(OPERATION_KIND_SET, 2 * ROWS_PER_DISK);
         assertThat(rowCount).isBetween(ROWS_PER_DISK * 8 / 10, ROWS_PER_DISK);
+        // Discarding the last log entries must not bring the disks back above their reserve.
+        replicas.forEach(node -> node.getDisk().setCapacity(CAPACITY_BYTES - 8L * VALUE.size()));
         cluster.getScheduler().runFor(TIMEOUT_MS);
         assertThat(writeRows(OPERATION_KIND_SET, 1)).isZero();
 

@@ -77,7 +77,7 @@ record StatusQueries(
         boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
         boolean balanced = isSettled
                 && unavailableCount == 0
-                && state.jobs.getActive().isEmpty()
+                && state.jobs.getAllActive().isEmpty()
                 && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
         status.setMovesCommitted(state.getMovesCommitted())
                 .setBytesMoved(state.getBytesMoved())
