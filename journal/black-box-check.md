@@ -78,7 +78,7 @@ a snapshot's later tables, passed `dense-short`: there 8 of 9 tables are the fir
 | In `dense-membership`, every backup exited 75 on a healthy cluster | Once all first servers of a shard were replaced, the cluster file listed no replica of it, and a new client never fetched the topology. Release 0.2.0 has the same code. `membership` replaces too few servers to reach it. Fixed, with a test in `RoutingTest`. |
 | A rebuild of 64 MiB took 50 s, and a follower was unusable for 47 s after a short pause | On a busy machine the pacer fell to 1.4 MiB/s, also for work that restores a spare replica. That work now has a higher minimum rate. |
 | During an unfinished restore, `status` said "5 of 5 shards serving" | It now says 0. |
-| `full-disk` timed out waiting for a node to exit | A node now survives a full disk. The scenario requires that it stays up, fails `health`, and recovers without a restart. Its first form waited for the log itself to be blocked. That took 44 s on a coordinator, and timed out once a follower without space got no more entries, so it waits for any failed write. |
+| `full-disk` timed out waiting for a node to exit | A node now survives a full disk. The scenario requires that it stays up, fails `health`, and recovers without a restart. Its first form waited for the log itself to be blocked. That took 44 s on a coordinator, and timed out once a follower without space got no more entries. Waiting for any failed write instead was weaker. It now fills the disk while the node is paused and entries queue up, takes the log's preallocated blocks, and again requires a blocked log. |
 
 | Commit | Seeds | Result |
 |---|---|---|

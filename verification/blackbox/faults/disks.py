@@ -12,6 +12,8 @@ from blackbox.clients.cluster_file import Node
 from blackbox.faults.injector import Injector
 
 FULL_DISK_S = 20  # Longer than the interval between flushes.
+LOG_BLOCKING_TIMEOUT_S = 3
+QUEUED_STOP_COUNT = 100  # Their log entries take several blocks.
 TMPFS_SIZE = "1000m"
 NEARLY_FULL_FREE_BYTES = 24 << 20  # Below half of the reserve, which is a twentieth of the tmpfs.
 
@@ -150,24 +152,53 @@ def nearly_fill_disk(injector: Injector, cleanup: ExitStack) -> None:
         filler.unlink()
 
 
+def try_blocking_log(injector: Injector, node: Node, filler: Path) -> bool:
+    """Fills the disk of `node` so that its log's next write fails. Returns False, and frees the space, if none does.
+
+    A node that notices a full disk gets no more entries. So the disk fills during a pause in which entries queue up, and
+    the log loses its preallocated blocks. That does not suffice if the newest segment is a recycled file.
+    """
+    cluster = injector.cluster
+    injector.wait_until("health to pass", lambda: injector.session.try_query("/v1/health"))
+    cluster.send_signal(node, signal.SIGSTOP)
+    for _ in range(QUEUED_STOP_COUNT):
+        injector.stop_and_start([node])
+    for path in (node.data_directory / "log").glob("*.free"):
+        path.write_bytes(b"")
+    subprocess.run(["fallocate", "--dig-holes", str(list_segments(node)[-1])], check=True)
+    fill_file_system(filler)
+    cluster.send_signal(node, signal.SIGCONT)
+    end_s = time.monotonic() + LOG_BLOCKING_TIMEOUT_S
+    while time.monotonic() < end_s:
+        fill_file_system(filler)
+        if is_log_blocked(injector, node):
+            return True
+    filler.unlink()
+    return False
+
+
+def is_log_blocked(injector: Injector, node: Node) -> bool:
+    log = (injector.cluster.directory / f"{node.name}.log").read_text()
+    return log.rfind("the log is blocked") > log.rfind("the log is writable again")
+
+
 def fill_disk(injector: Injector, role: str, cleanup: ExitStack) -> None:
-    """Fills a node's disk until a write fails. It must stay up, not count as usable, and recover with space."""
+    """Fills a node's disk until its log cannot grow. It must stay up, not count as usable, and recover with space."""
     session, node = injector.session, injector.choose_node(role)
     filler = move_to_tmpfs(injector, node, cleanup) / "filler"
 
-    def has_failed_write() -> bool:
+    def keep_full_until(end_s: float) -> bool:
         fill_file_system(filler)
-        log = (injector.cluster.directory / f"{node.name}.log").read_text()
-        return "the log is blocked" in log or "No space left on device" in log
+        return time.monotonic() > end_s
 
     def is_unhealthy() -> bool:
         fill_file_system(filler)
         return session.api.send_request(session.choose_node(), "/v1/health")[0] == 409
 
     with injector.record_fault(f"full disk of a {role}", [node]):
-        injector.wait_until(f"a failed write of {node.name}", has_failed_write)
+        injector.wait_until(f"the log of {node.name} to be blocked", lambda: try_blocking_log(injector, node, filler))
         end_s = time.monotonic() + FULL_DISK_S
-        injector.wait_until(f"{FULL_DISK_S} s", lambda: has_failed_write() and time.monotonic() > end_s)
+        injector.wait_until(f"{FULL_DISK_S} s", lambda: keep_full_until(end_s))
         injector.wait_until(f"health to fail for {node.name}", is_unhealthy)
         injector.stop_and_start([node])
         injector.wait_for_traffic()
