@@ -29,6 +29,11 @@ groups:
         expr: max by (hold) (shardfence_hold_age_seconds) > 6 * 3600
         annotations:
           summary: Hold {{ $labels.hold }} has stopped all moves for 6 hours. `shardfence status` shows the command that releases it.
+      - alert: ShardfenceClockOffset
+        expr: max(shardfence_clock_offset_seconds) > 0
+        for: 1m
+        annotations:
+          summary: A coordinator's clock differs from the cluster time. `shardfence status` names it.
       - alert: ShardfenceStopDrainStuck
         expr: max by (stop_id) (shardfence_hold_age_seconds{acknowledged="false"}) > 30
         annotations:

@@ -62,3 +62,20 @@ first checkpoint, so each replay was longer than the last. The simulation could 
 
 Heartbeats now carry the uptime. A process that is younger than 30 s, and 1 s younger than another, campaigns after it and is
 a transfer's last choice. The checkpoint interval starts at 1.5 s and doubles.
+
+## Servers learn no gaps
+
+A router gives up after 1.8 s. In version 0.3.0 a server's timeout was 1,050 ms and grew to 3,150 after a stall. The client's own timeout grew too: it doubles
+with each attempt, and a stall inflates its latency estimate. So lowering only the servers' timeout could not be enough.
+
+| Longest write while the leader hangs (`SilentServerTest`) | 0.3.0 | Now |
+|---|---|---|
+| No earlier stall; 100 writes a second, or a single one | 1,427; 1,471 ms | 662; 842 ms |
+| After a stall of 550 ms | 2,037; 2,687 ms | 753; 754 ms |
+| After a stall of 1,400 ms | not run | 766; 853 ms |
+
+Servers now use twice the coordinators' times, 100 and 700 ms, and learn no gaps. A client that has not heard a leader for 200 ms asks the other replicas
+to tell it when they lead, and then moves its operations. The first version polled them with an `EXISTS` every 50 ms, which sent 16 to 72 probes for each write on a slow link. Capping the attempts' timeouts instead would resend whole values to an overloaded server.
+The two changes were not measured apart.
+
+The costs are half as many heartbeats again, and an election after every pause above 700 ms. That election takes milliseconds, so it is cheaper than waiting.

@@ -31,7 +31,10 @@ public final class AuditCommand extends ClusterCommand {
         Table table = new Table("TIME", "ID", "CALLER", "OUTCOME", "COMMAND");
         for (AuditRecord entry : audit.getCommandsList()) {
             table.addRow(
-                    Text.formatTime(entry.getTimeUs()),
+                    Text.formatTime(entry.getTimeUs())
+                            + (entry.hasClockTimeUs()
+                                    ? " (clocks: " + Text.formatTime(entry.getClockTimeUs()) + ")"
+                                    : ""),
                     entry.getCommand().getId(),
                     entry.getCommand().getCaller(),
                     ProtoTrees.formatEnum(entry.getOutcome().getStatus()),

@@ -4,6 +4,7 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
 import io.shardfence.cli.support.ClusterCommand;
+import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.OutcomeText;
@@ -11,6 +12,7 @@ import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.ClockOffset;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
@@ -114,6 +116,12 @@ public final class StatusCommand extends ClusterCommand {
         if (status.hasBalancerForecast()) {
             text.add("Balancer: " + JobText.describeForecast(status.getBalancerForecast())
                     + (status.hasBalancerWaitingFor() ? ", waiting for " + status.getBalancerWaitingFor() : ""));
+        }
+        for (ClockOffset offset : status.getClockOffsetsList()) {
+            text.add("Warning:  the clock of " + Text.escapeUnprintable(offset.getNode()) + " is "
+                    + Durations.formatMillis(Math.abs(offset.getOffsetMs()))
+                    + (offset.getOffsetMs() > 0 ? " ahead of" : " behind") + " the cluster time, "
+                    + Text.formatTime(status.getTimeUs()));
         }
         if (status.hasIdleReason()) {
             text.add("Idle:     " + Text.escapeUnprintable(status.getIdleReason()));

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.coordinator.leader.ClusterClock;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.leader.LeaderContext;
 import io.shardfence.coordinator.leader.Proposer;
@@ -137,7 +138,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         } else if (initializationTerm != term) {
             CoordinatorAction initialize =
                     CoordinatorAction.newBuilder().setInitialize(host.spec()).build();
-            if (replica.propose(Proposer.encodeEntry(host.env().scheduler(), List.of(initialize)), null)) {
+            ClusterClock clock = new ClusterClock(host.env().scheduler(), replica, () -> 0);
+            if (replica.propose(Proposer.encodeEntry(clock, List.of(initialize)), null)) {
                 initializationTerm = term;
             }
         }

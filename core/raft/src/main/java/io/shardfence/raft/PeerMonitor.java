@@ -5,6 +5,8 @@ import io.shardfence.protocol.wire.RaftHeartbeat;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which processes are alive, from one stream of heartbeats for each pair that shares a group. */
@@ -66,6 +68,18 @@ final class PeerMonitor {
         return nodes.stream().mapToLong(this::getRoundTripMs).max().orElse(0);
     }
 
+    Map<Integer, Long> getWallClockOffsetsUs(List<Integer> nodes) {
+        Map<Integer, Long> offsetsUs = new TreeMap<>();
+        offsetsUs.put(host.nodeId, 0L);
+        for (int node : nodes) {
+            Peer peer = peers.get(node);
+            if (peer != null && peer.alive && peer.clockOffsetMs != null) {
+                offsetsUs.put(node, peer.wallClockOffsetUs);
+            }
+        }
+        return offsetsUs;
+    }
+
     /** Returns the other members of this process's groups. */
     List<Integer> getGroupPeers() {
         return peers.values().stream()
@@ -81,7 +95,7 @@ final class PeerMonitor {
     void onBatch(int node, RaftBatch batch) {
         Peer peer = getPeer(node);
         long nowMs = host.getNowMs();
-        if (peer.heard) {
+        if (peer.heard && host.isCoordinator()) {
             peer.link.recordGap(nowMs, nowMs - peer.lastHeardMs, host.getFailureTimeoutMs());
         }
         peer.heard = true;
@@ -138,6 +152,7 @@ final class PeerMonitor {
         if (heartbeat.getSharesGroup()) {
             peer.heartbeatsRequestedUntilMs = nowMs + HEARTBEAT_REQUEST_LIFETIME_MS;
         }
+        peer.wallClockOffsetUs = heartbeat.getWallTimeUs() - host.scheduler.getWallTimeUs();
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
@@ -151,6 +166,7 @@ final class PeerMonitor {
         long schedulerMs = host.scheduler.getNowMs();
         RaftHeartbeat.Builder heartbeat = RaftHeartbeat.newBuilder()
                 .setSendTimeMs(schedulerMs)
+                .setWallTimeUs(host.scheduler.getWallTimeUs())
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
@@ -203,6 +219,7 @@ final class PeerMonitor {
         boolean diskNearlyFull;
         boolean diskHung;
         long uptimeMs;
+        long wallClockOffsetUs;
         long lastHeardMs;
         long eligibleSinceMs;
         long heartbeatsRequestedUntilMs = Long.MIN_VALUE;

@@ -14,6 +14,7 @@ import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -210,6 +211,11 @@ final class RaftGroup implements Replica {
         return leaderRole == null
                 ? List.of()
                 : leaderRole.probes.describeMembers().getMembersList();
+    }
+
+    @Override
+    public Map<Integer, Long> getWallClockOffsetsUs() {
+        return host.peers.getWallClockOffsetsUs(getVoters());
     }
 
     @Override

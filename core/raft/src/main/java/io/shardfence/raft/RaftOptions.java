@@ -15,7 +15,7 @@ public record RaftOptions(
         RaftLimits limits,
         RecoveryRules recoveryRules) {
     public static final RaftOptions DEFAULT =
-            new RaftOptions(FailureDetection.ADAPTIVE, 50, 350, 3, RaftLimits.DEFAULT, RecoveryRules.DEFAULT);
+            new RaftOptions(FailureDetection.ADAPTIVE, 50, 350, 2, RaftLimits.DEFAULT, RecoveryRules.DEFAULT);
 
     public RaftOptions {
         if (heartbeatIntervalMs < 2 || failureTimeoutMs < 2 * heartbeatIntervalMs || shardTimeoutFactor < 1) {
@@ -48,7 +48,10 @@ public record RaftOptions(
          * the timeout. See journal/failure-detection.md.
          */
         FIXED,
-        /** The failure timeout, extended by the peer's round trip and its recent gaps between messages. */
+        /**
+         * The failure timeout, extended by the peer's round trip and, on coordinators, its recent gaps between messages.
+         * Servers learn no gaps, because their failover must end well within the router's timeout.
+         */
         ADAPTIVE
     }
 }

@@ -3,6 +3,7 @@ package io.shardfence.raft;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.MemberHealth;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** This process's member of one Raft group. */
@@ -65,6 +66,9 @@ public interface Replica {
 
     /** Describes every member from its recent traffic, or none if this replica does not lead. */
     List<MemberHealth> describeMembers();
+
+    /** Returns by how much the wall clock of each live voter is ahead of this node's, which is included with 0. */
+    Map<Integer, Long> getWallClockOffsetsUs();
 
     /** Returns whether this replica leads, and every voter is live, caught up and has its state and free disk space. */
     boolean areAllVotersUsable();

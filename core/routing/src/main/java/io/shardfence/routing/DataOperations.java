@@ -14,6 +14,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WriteId;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ final class DataOperations {
     /** Covers the transport's reconnect backoff, after which it reports an attempt as unsent. */
     private static final long CONNECT_ALLOWANCE_MS = 100;
 
+    private static final long WATCH_INTERVAL_MS = 1_000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_OVERLOAD_RETRIES = 3;
     private static final long OVERLOAD_BACKOFF_MS = 20;
@@ -53,6 +55,7 @@ final class DataOperations {
     private final long restoreToken;
     private final RequestBatcher batcher;
     private final WriteConfirmations confirmations;
+    private final Int2LongLinkedOpenHashMap nextWatchTimesMs = new Int2LongLinkedOpenHashMap();
     private final SendWindows windows = new SendWindows(this::startOperation);
     private final SetChains chains = new SetChains();
     private final long session;
@@ -127,7 +130,28 @@ final class DataOperations {
                 onResult(peer, operation, result, nowMs);
             }
         }
+        reply.getLedShardsList().forEach(shard -> onSuccessor(peer, shard, nowMs));
         windows.fillWindow(peer, nowMs);
+    }
+
+    /** Attempts cannot find a successor promptly: their timeouts grow, so that they add no load to a slow server. */
+    private void watchForSuccessor(int shard, int silentNode, long nowMs) {
+        if (nowMs >= nextWatchTimesMs.getOrDefault(shard, Long.MIN_VALUE)) {
+            nextWatchTimesMs.put(shard, nowMs + WATCH_INTERVAL_MS);
+            leaders.listReplicas(shard).stream()
+                    .filter(node -> node != silentNode)
+                    .forEach(node -> batcher.addWatch(node, shard));
+        }
+    }
+
+    private void onSuccessor(int peer, int ledShard, long nowMs) {
+        nextWatchTimesMs.remove(ledShard);
+        leaders.setLeader(ledShard, peer);
+        for (PendingOperation operation : pending.values()) {
+            if (operation.shard == ledShard && operation.isInFlight() && operation.node != peer) {
+                abandonAttempt(operation, "has not replied", nowMs);
+            }
+        }
     }
 
     void onDisconnect(int peer) {
@@ -432,9 +456,13 @@ final class DataOperations {
         int doublings = Math.min(MAX_TIMEOUT_DOUBLINGS, operation.timeoutCount);
         long timeoutMs =
                 (health.getSilenceTimeoutMs(operation.node) + operation.getByteCount() / MIN_BYTES_PER_MS) << doublings;
-        long silentAtMs = Math.max(operation.sentMs, health.getLastReplyMs(operation.node)) + timeoutMs;
-        operation.dueMs = Math.min(silentAtMs, operation.sentMs + timeoutMs + SHARD_QUEUE_ALLOWANCE_MS);
-        if (nowMs >= operation.dueMs) {
+        long silentSinceMs = Math.max(operation.sentMs, health.getLastReplyMs(operation.node));
+        long timeoutAtMs = Math.min(silentSinceMs + timeoutMs, operation.sentMs + timeoutMs + SHARD_QUEUE_ALLOWANCE_MS);
+        if (nowMs - silentSinceMs >= PeerHealth.MIN_SILENCE_TIMEOUT_MS) {
+            watchForSuccessor(operation.shard, operation.node, nowMs);
+        }
+        operation.dueMs = Math.min(timeoutAtMs, nowMs + PeerHealth.MIN_SILENCE_TIMEOUT_MS);
+        if (nowMs >= timeoutAtMs) {
             env.tracer().hitProbe(ClientProbe.ATTEMPT_TIMED_OUT);
             operation.timeoutCount++;
             abandonAttempt(operation, "has not replied", nowMs);

@@ -51,6 +51,14 @@ final class LeaderCache {
         }
     }
 
+    void setLeader(int shard, int node) {
+        leaders.put(shard, node);
+    }
+
+    List<Integer> listReplicas(int shard) {
+        return Topologies.listReplicas(topology.getTopology(), shard);
+    }
+
     /** Returns the first replica after {@code node} that is not suspected, or the very next if all are. */
     private int getNextReplica(int shard, int node) {
         List<Integer> replicas = topology.getTopology().getShards(shard).getReplicasList();

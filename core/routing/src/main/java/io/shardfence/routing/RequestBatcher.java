@@ -57,6 +57,11 @@ final class RequestBatcher {
         flushTask.request();
     }
 
+    void addWatch(int node, int shard) {
+        getBatch(node).request.addWatchedShards(shard);
+        flushTask.request();
+    }
+
     private Batch getBatch(int node) {
         Batch batch = batches.get(node);
         if (batch == null) {

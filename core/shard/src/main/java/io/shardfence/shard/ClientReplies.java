@@ -98,6 +98,10 @@ final class ClientReplies {
         getBatch(pending.peer()).reply.addUnconfirmedWrites(pending.getId());
     }
 
+    void announceLeadership(int peer, int shard) {
+        getBatch(peer).reply.addLedShards(shard);
+    }
+
     int getPendingCount() {
         return pendingCount;
     }

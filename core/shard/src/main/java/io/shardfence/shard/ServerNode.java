@@ -48,6 +48,7 @@ public final class ServerNode implements Endpoint {
 
     private final ServerContext server;
     private final HostedShards shards;
+    private final LeaderWatches leaderWatches;
     private final RaftHost raftHost;
     private final CoordinatorLinks coordinatorLinks;
     private final ReplicaSizes replicaSizes;
@@ -77,6 +78,7 @@ public final class ServerNode implements Endpoint {
                 new ClientReplies(env),
                 new BackupWork(env.scheduler()),
                 new CopyScheduler(env.scheduler(), raftHost.getPacer()));
+        leaderWatches = new LeaderWatches(server.replies());
         shards = new HostedShards(server);
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
@@ -183,6 +185,7 @@ public final class ServerNode implements Endpoint {
     private void onDataRequest(int peer, DataRequest request) {
         long nowMs = server.getNowMs();
         server.replies().getWriteGuard().confirmWrites(request.getConfirmedWritesList(), request.getConfirmedTime());
+        request.getWatchedShardsList().forEach(shard -> leaderWatches.addWatch(peer, shard, nowMs));
         for (Operation operation : request.getOperationsList()) {
             PendingOperation pending = new PendingOperation(peer, operation, nowMs, request.getConfirmedTime());
             boolean admitted = server.replies().admitOperation(pending);
@@ -322,7 +325,13 @@ public final class ServerNode implements Endpoint {
         topologyListener.accept(getTopology());
     }
 
+    private boolean leadsShard(int shardId) {
+        ShardReplica shard = shards.find(shardId);
+        return shard != null && shard.getView().leader();
+    }
+
     private void runTick() {
+        leaderWatches.onTick(server.getNowMs(), this::leadsShard);
         long nowMs = server.getNowMs();
         shards.getAll().forEach(shard -> shard.onTick(nowMs));
         server.replies().getWriteGuard().onTick(nowMs);

@@ -118,6 +118,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public Map<Integer, Long> getWallClockOffsetsUs() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public boolean isAlive(int node) {
         return true;
     }

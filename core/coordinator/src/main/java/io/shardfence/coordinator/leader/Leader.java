@@ -195,6 +195,7 @@ public final class Leader implements StateListener {
         keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
         holdExpiry.onTick();
+        proposer.logTimeIfNeeded();
         directives.onTick();
         proposer.flushActions();
     }

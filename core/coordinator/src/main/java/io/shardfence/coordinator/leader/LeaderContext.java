@@ -20,6 +20,7 @@ public record LeaderContext(
         long inheritedActionCount,
         ShardReports reports,
         NodeLiveness liveness,
+        ClusterClock clock,
         IntSet laggingShards) {
     public LeaderContext(
             Environment env,
@@ -37,6 +38,7 @@ public record LeaderContext(
                 state.getActionCount(),
                 reports,
                 liveness,
+                new ClusterClock(env.scheduler(), replica, state::getTimeUs),
                 new IntRBTreeSet());
     }
 
@@ -45,7 +47,7 @@ public record LeaderContext(
     }
 
     long getNowUs() {
-        return Math.max(state.getTimeUs(), env.scheduler().getWallTimeUs());
+        return clock.getNowUs();
     }
 
     void hitProbe(CoordinatorProbe probe) {

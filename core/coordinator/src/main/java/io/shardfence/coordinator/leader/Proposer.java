@@ -3,7 +3,6 @@ package io.shardfence.coordinator.leader;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.ActionResult;
 import io.shardfence.protocol.env.DeferredTask;
-import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorEntry;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ public final class Proposer {
     private final List<CoordinatorAction> actions = new ArrayList<>();
 
     private final List<Consumer<ActionResult>> callbacks = new ArrayList<>();
+    private boolean loggingTime;
     private boolean closed;
 
     /** The context of a proposed entry: one callback for each of its actions. */
@@ -28,12 +28,21 @@ public final class Proposer {
         flushTask = new DeferredTask(context.env().scheduler(), this::flushActions);
     }
 
-    public static ByteString encodeEntry(Scheduler scheduler, List<CoordinatorAction> actions) {
+    public static ByteString encodeEntry(ClusterClock clock, List<CoordinatorAction> actions) {
+        long timeUs = clock.getNowUs();
         return CoordinatorEntry.newBuilder()
-                .setWallTimeUs(scheduler.getWallTimeUs())
+                .setWallTimeUs(timeUs)
+                .setClockOffsetUs(clock.getMajorityOffsetUs(timeUs))
                 .addAllActions(actions)
                 .build()
                 .toByteString();
+    }
+
+    void logTimeIfNeeded() {
+        if (context.clock().needsLogging() && !loggingTime) {
+            loggingTime = true;
+            submitAction(CoordinatorAction.newBuilder().setRecordTime(true), result -> loggingTime = false);
+        }
     }
 
     void submitAction(CoordinatorAction.Builder action) {
@@ -69,7 +78,6 @@ public final class Proposer {
     private boolean proposeBatch(List<CoordinatorAction> batch, List<Consumer<ActionResult>> batchCallbacks) {
         return !closed
                 && context.replica().getTerm() == context.term()
-                && context.replica()
-                        .propose(encodeEntry(context.env().scheduler(), batch), new Proposal(batchCallbacks));
+                && context.replica().propose(encodeEntry(context.clock(), batch), new Proposal(batchCallbacks));
     }
 }

@@ -55,6 +55,11 @@ record StatusQueries(
         if (state.restores.getRecord().getVersion() > 0) {
             status.setRestore(state.restores.getRecord());
         }
+        context.clock()
+                .findClockOffsetsUs()
+                .forEach((node, offsetUs) -> status.addClockOffsetsBuilder()
+                        .setNode(getNodeName(node))
+                        .setOffsetMs(offsetUs / 1_000));
         state.backups.findLastBackup().ifPresent(status::setLastBackup);
         return status;
     }

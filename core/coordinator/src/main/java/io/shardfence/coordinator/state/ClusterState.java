@@ -160,6 +160,7 @@ public final class ClusterState implements CoordinatorView {
                 action.hasBeginTerm() && entry.getWallTimeUs() < context.timeUs,
                 CoordinatorProbe.WALL_CLOCK_BEHIND_CLUSTER_TIME);
         context.term = term;
+        context.clockOffsetUs = entry.getClockOffsetUs();
         context.timeUs = context.rules.getNextClusterTimeUs(context.timeUs, entry.getWallTimeUs());
         context.effects = context.tracer == Tracer.NONE ? null : ActionEffects.newBuilder();
         actionCount++;
@@ -213,6 +214,7 @@ public final class ClusterState implements CoordinatorView {
             case ABORT_MOVE -> ActionResult.of(moves.abortMove(action.getAbortMove()));
             case DROP_COPY -> ActionResult.of(moves.dropCopy(action.getDropCopy()));
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
+            case RECORD_TIME -> ActionResult.of(true);
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));
             case STOP -> commands.executeCommand(action.getStop(), action);

@@ -128,6 +128,11 @@ public final class CommandActions {
                 .setTimeUs(context.timeUs)
                 .setOutcome(outcome == null ? DRAINING : stampOutcome(command.getId(), outcome))
                 .build();
+        if (context.clockOffsetUs != 0) {
+            record = record.toBuilder()
+                    .setClockTimeUs(context.timeUs + context.clockOffsetUs)
+                    .build();
+        }
         records.append(command.getId(), record);
         return new ActionResult(true, createReply(record, false));
     }

@@ -14,6 +14,9 @@ final class StateContext {
     StateListener listener = StateListener.NONE;
     long term;
     long timeUs;
+    /** Of the entry that is being applied. */
+    long clockOffsetUs;
+
     long termStartTimeUs;
 
     /** Null unless a tracer observes the action. */

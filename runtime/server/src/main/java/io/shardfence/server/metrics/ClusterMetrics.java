@@ -39,6 +39,13 @@ public final class ClusterMetrics {
                     Math.max(0, status.getTimeUs() - status.getLastBackup().getTimeUs()) / 1e6);
         }
         addScrubMetrics(metrics, status.getScrub(), status.getTimeUs());
+        metrics.addGauge(
+                "clock_offset_seconds",
+                "The largest difference between a coordinator's clock and the cluster time, or 0 up to 10 s.",
+                status.getClockOffsetsList().stream()
+                        .mapToDouble(offset -> Math.abs(offset.getOffsetMs() / 1e3))
+                        .max()
+                        .orElse(0));
         for (Hold hold : status.getHoldsList()) {
             metrics.addGauge(
                     "hold_age_seconds",
