@@ -24,5 +24,7 @@ public final class Limits {
     /** A smaller copy is faster in the log than as table files. */
     public static final int MIN_TABLE_COPY_BYTES = 1 << 20;
 
+    public static final int MIN_RATE_LIMITED_TABLE_COPY_BYTES = 32 << 10;
+
     private Limits() {}
 }

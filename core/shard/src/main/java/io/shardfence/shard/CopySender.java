@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Limits;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
@@ -29,7 +30,6 @@ final class CopySender {
     private static final int MAX_BACKLOG_PAGES = 2;
 
     private static final int MIN_THROTTLED_BATCH_BYTES = 4 << 10;
-    private static final int MIN_RATE_LIMITED_TABLE_BYTES = 32 << 10;
     private static final int MIN_TABLE_BYTES = 1 << 20;
     private static final int TABLES_PER_DISK = 512;
     private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
@@ -94,7 +94,7 @@ final class CopySender {
     /** Each replica fetches a file within its own server's rate limit, whereas rows in the log reach followers unasked. */
     private static long getMinTableCopyBytes(ServerContext server) {
         long minBytes = server.rules().getMinTableCopyBytes();
-        return server.pacer().hasRateLimit() ? Math.min(minBytes, MIN_RATE_LIMITED_TABLE_BYTES) : minBytes;
+        return server.pacer().hasRateLimit() ? Math.min(minBytes, Limits.MIN_RATE_LIMITED_TABLE_COPY_BYTES) : minBytes;
     }
 
     long getCopyId() {

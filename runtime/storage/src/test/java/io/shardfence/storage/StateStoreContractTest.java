@@ -133,6 +133,35 @@ class StateStoreContractTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"fake, false", "fake, true", "rocksdb, false", "rocksdb, true"})
+    void awaitedIngestionSurvivesACrashWithoutAFlush(String name, boolean intoDeletedRange) {
+        KeyRange source = new KeyRange(new byte[] {1}, new byte[] {2});
+        KeyRange target = new KeyRange(new byte[] {2}, new byte[] {3});
+        int rowCount = 250;
+        try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
+            StateStore store = binding.restart();
+            for (int index = 0; index < rowCount; index++) {
+                store.put(new byte[] {1, (byte) index}, new byte[1]);
+                store.put(new byte[] {(byte) (intoDeletedRange ? 2 : 3), (byte) index}, new byte[0]);
+            }
+            waitForResult(binding, onDurable -> store.flush(() -> onDurable.accept(true)));
+            // An open snapshot keeps the store from reclaiming the deleted range.
+            StoreSnapshot snapshot = store.openSnapshot(ALL_KEYS);
+            TableExport export = waitForResult(
+                    binding, onExport -> snapshot.exportTable(List.of(source), 1, target.start(), 1 << 20, onExport));
+            store.deleteRange(target.start(), target.end());
+            waitForResult(binding, onDurable -> store.flush(() -> onDurable.accept(true)));
+
+            store.ingestTable(export.table().getId());
+            waitForResult(binding, onDurable -> store.awaitIngestions(() -> onDurable.accept(true)));
+
+            List<byte[]> values = new ArrayList<>();
+            binding.restart().scan(target.start(), target.end(), (key, value) -> values.add(value));
+            assertThat(values).hasSize(rowCount).allMatch(value -> value.length == 1);
+        }
+    }
+
     private static <T> T waitForResult(StoreBinding<StateStore> binding, Consumer<Consumer<T>> call) {
         List<T> results = new ArrayList<>();
         call.accept(results::add);

@@ -14,6 +14,7 @@ final class MoveTracker {
     private final DirectiveSender directives;
     private final ShardLoads loads;
     private final Cutover cutover;
+    private final RecipientHealth recipientHealth;
     private final JobDrivers jobs;
     private final ProgressMeter balancerMeter;
     private final CopyRateRecorder rateRecorder;
@@ -26,7 +27,8 @@ final class MoveTracker {
             Cutover cutover,
             JobDrivers jobs,
             ProgressMeter balancerMeter,
-            CopyRateRecorder rateRecorder) {
+            CopyRateRecorder rateRecorder, RecipientHealth recipientHealth) {
+        this.recipientHealth = recipientHealth;
         this.context = context;
         this.directives = directives;
         this.loads = loads;
@@ -129,7 +131,9 @@ final class MoveTracker {
         side.knowsRanges = true;
         boolean progressed;
         if (isDonor) {
-            progressed = addedBytes > 0 || line.getAwaitingCredit() || isPaced(line.getWaitReason());
+            // A queued move must also stall, or its turn would come after the recipient has ceased to wait for its member.
+            boolean isAvoided = tracked.job == null && recipientHealth.isAvoided(tracked.copy.getRecipient());
+            progressed = addedBytes > 0 || (!isAvoided && (line.getAwaitingCredit() || isPaced(line.getWaitReason())));
             recordDonorState(tracked, report, line);
         } else {
             progressed = line.getBatchCount() > tracked.batchCount;

@@ -45,7 +45,8 @@ final class RecipientHealth {
     }
 
     private boolean sendsTables(ShardInfo shard) {
-        return context.estimateByteCount(shard.getId(), 1) >= Limits.MIN_TABLE_COPY_BYTES;
+        boolean hasRateLimit = context.state().getSettings().getServerBytesPerSecond() > 0;
+        return context.reports().getMaxChunkBytes(shard.getId()) >= (hasRateLimit ? Limits.MIN_RATE_LIMITED_TABLE_COPY_BYTES : Limits.MIN_TABLE_COPY_BYTES);
     }
 
     /** A server that has been silent for the repair timeout is given up, whether or not another can replace it. */

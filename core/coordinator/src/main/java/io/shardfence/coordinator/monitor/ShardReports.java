@@ -97,6 +97,11 @@ public final class ShardReports {
         return sizes.getMaxOtherByteCount();
     }
 
+    public long getMaxChunkBytes(int shard) {
+        ChunkSizes sizes = getEntry(shard).sizes;
+        return sizes.getLargestChunksList().stream().mapToLong(ChunkSize::getByteCount).max().orElse(sizes.getMaxOtherByteCount());
+    }
+
     private static boolean isNewer(ShardReport report, ShardReport held) {
         return report.getRaftTerm() != held.getRaftTerm()
                 ? report.getRaftTerm() > held.getRaftTerm()
