@@ -1,5 +1,7 @@
 # Large copies travel as files beside the log
 
+Its rules for a replica that lacks a file were later replaced by [staged copies](staged-copies.md).
+
 ## Problem
 
 With 32 MiB chunks, a copy through the recipient's log wrote 3.3 to 6 device bytes for each moved byte on each replica, and cost about 40 CPU-seconds

@@ -1,5 +1,7 @@
 # The model of table files
 
+This describes the protocol of 0.3.0, which [staged copies](staged-copies.md) replaced.
+
 **Problem.** Rows now reach a recipient as files beside its log. Raft protects only what is in the log, so holding, fetching, skipping and deleting a
 file each need a rule of their own. `tables.pml` was written against the first draft of those rules, before the code.
 

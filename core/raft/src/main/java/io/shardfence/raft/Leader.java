@@ -117,6 +117,10 @@ final class Leader {
         return applied && replicator.isCaughtUp();
     }
 
+    void announceCommitIndex() {
+        replicators.values().forEach(Replicator::requestCommitIndex);
+    }
+
     /** Returns whether proposals must wait, because the log would outgrow a member that needs it. */
     boolean isThrottled() {
         return throttled;

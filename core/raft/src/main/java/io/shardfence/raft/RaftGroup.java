@@ -150,6 +150,13 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public void announceCommitIndex() {
+        if (leaderRole != null) {
+            leaderRole.announceCommitIndex();
+        }
+    }
+
+    @Override
     public long getUnappliedByteCount() {
         return log.getUnappliedBytes();
     }

@@ -22,6 +22,9 @@ public interface Replica {
     /** Appends {@code command} in the present term. Returns false, with nothing appended, if it is refused. */
     boolean propose(ByteString command, @Nullable Object context);
 
+    /** If this replica leads, tells the followers the commit index now, instead of with the next append or tick. */
+    void announceCommitIndex();
+
     /** Returns the bytes of the entries that are in the log but not yet applied. */
     long getUnappliedByteCount();
 

@@ -128,6 +128,11 @@ final class Replicator {
         return progress.getLacksState() ? 0 : progress.getFlushedIndex();
     }
 
+    void requestCommitIndex() {
+        commitDue = true;
+        group.requestFlush();
+    }
+
     void requestProbe() {
         probeDue = true;
         group.requestFlush();
@@ -181,8 +186,7 @@ final class Replicator {
         measureLag(nowMs, roundTripMs);
         boolean commitUnsent = hasUnsentIndexes();
         if (commitUnsent && !sentSinceTick) {
-            commitDue = true;
-            group.requestFlush();
+            requestCommitIndex();
         }
         sentSinceTick = false;
         if (recoveryComplete

@@ -1,7 +1,7 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.Limits;
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;

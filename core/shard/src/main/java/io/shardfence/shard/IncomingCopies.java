@@ -65,7 +65,9 @@ final class IncomingCopies {
         boolean accepted = actions.applyRequest(index, request, rows);
         if (ingests) {
             tables.onIngestionStarted(request.getBatch().getTable().getId(), reporter::requestReport);
-        } else if (CopyRequests.isTableScan(request)) {
+        }
+        if (CopyRequests.isTableScan(request)) {
+            replica.announceCommitIndex();
             reporter.requestReport();
         }
         return accepted;

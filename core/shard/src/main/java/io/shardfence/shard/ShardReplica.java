@@ -135,11 +135,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public long getRowByteCount() {
-        return state.getByteCount()
-                + state.getCopies().getAll().stream()
-                        .filter(copy -> !copy.isOutgoing())
-                        .mapToLong(copy -> copy.getByteCount())
-                        .sum();
+        return state.estimateStoredByteCount();
     }
 
     @Override

@@ -70,6 +70,9 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public void announceCommitIndex() {}
+
+    @Override
     public long getUnappliedByteCount() {
         return 0;
     }

@@ -57,7 +57,8 @@ public final class Leader implements StateListener {
         rateRecorder = new CopyRateRecorder(context, proposer);
         Cutover cutover = new Cutover(context, proposer, directives);
         jobs = new JobDrivers(context, proposer, opener, cutover, loads, directives, keptCopies);
-        moves = new MoveTracker(context, directives, loads, cutover, jobs, balancerMeter, rateRecorder, opener.getRecipientHealth());
+        moves = new MoveTracker(
+                context, directives, loads, cutover, jobs, balancerMeter, rateRecorder, opener.getRecipientHealth());
         stalls = new StallMonitor(context, proposer, moves, cutover);
         rollbackDetector = new RollbackDetector(context, proposer, directives);
         ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);

@@ -27,7 +27,8 @@ final class MoveTracker {
             Cutover cutover,
             JobDrivers jobs,
             ProgressMeter balancerMeter,
-            CopyRateRecorder rateRecorder, RecipientHealth recipientHealth) {
+            CopyRateRecorder rateRecorder,
+            RecipientHealth recipientHealth) {
         this.recipientHealth = recipientHealth;
         this.context = context;
         this.directives = directives;
@@ -131,7 +132,8 @@ final class MoveTracker {
         side.knowsRanges = true;
         boolean progressed;
         if (isDonor) {
-            // A queued move must also stall, or its turn would come after the recipient has ceased to wait for its member.
+            // A queued move must also stall, or its turn would come after the recipient has ceased to wait for its
+            // member.
             boolean isAvoided = tracked.job == null && recipientHealth.isAvoided(tracked.copy.getRecipient());
             progressed = addedBytes > 0 || (!isAvoided && (line.getAwaitingCredit() || isPaced(line.getWaitReason())));
             recordDonorState(tracked, report, line);

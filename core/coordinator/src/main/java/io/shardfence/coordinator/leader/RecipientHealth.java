@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds the shards that should receive no table files now, because a member that will return would miss them and be rebuilt. */
 final class RecipientHealth {
@@ -38,7 +39,12 @@ final class RecipientHealth {
             avoidedShards.clear();
             List<ShardInfo> shards = context.state().getTopology().getShardsList();
             if (shards.stream().anyMatch(this::sendsTables)) {
-                shards.stream().filter(this::awaitsMember).forEach(shard -> avoidedShards.add(shard.getId()));
+                Set<Integer> lostServers = ServerStates.classifyServers(
+                                context, context.state().getTopology())
+                        .lost();
+                shards.stream()
+                        .filter(shard -> awaitsMember(shard, lostServers))
+                        .forEach(shard -> avoidedShards.add(shard.getId()));
             }
         }
         return avoidedShards;
@@ -46,16 +52,15 @@ final class RecipientHealth {
 
     private boolean sendsTables(ShardInfo shard) {
         boolean hasRateLimit = context.state().getSettings().getServerBytesPerSecond() > 0;
-        return context.reports().getMaxChunkBytes(shard.getId()) >= (hasRateLimit ? Limits.MIN_RATE_LIMITED_TABLE_COPY_BYTES : Limits.MIN_TABLE_COPY_BYTES);
+        return context.reports().getMaxChunkBytes(shard.getId())
+                >= (hasRateLimit ? Limits.MIN_RATE_LIMITED_TABLE_COPY_BYTES : Limits.MIN_TABLE_COPY_BYTES);
     }
 
-    /** A server that has been silent for the repair timeout is given up, whether or not another can replace it. */
-    private boolean awaitsMember(ShardInfo shard) {
-        long repairTimeoutMs = context.state().getSettings().getRepairTimeoutMs();
+    /** A lost server is given up, whether or not another can replace it. */
+    private boolean awaitsMember(ShardInfo shard, Set<Integer> lostServers) {
         GroupHealth health = context.liveness().findGroupHealth(shard.getId());
         return shard.getReplicasList().stream()
-                        .anyMatch(node -> !context.liveness().isReachable(node)
-                                && context.liveness().getSilentMs(node) < repairTimeoutMs)
+                        .anyMatch(node -> !context.liveness().isReachable(node) && !lostServers.contains(node))
                 || (health != null && health.getMembersList().stream().anyMatch(Groups::isRebuildAdvancing));
     }
 }

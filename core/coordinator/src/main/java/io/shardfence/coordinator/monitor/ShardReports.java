@@ -99,7 +99,10 @@ public final class ShardReports {
 
     public long getMaxChunkBytes(int shard) {
         ChunkSizes sizes = getEntry(shard).sizes;
-        return sizes.getLargestChunksList().stream().mapToLong(ChunkSize::getByteCount).max().orElse(sizes.getMaxOtherByteCount());
+        return sizes.getLargestChunksList().stream()
+                .mapToLong(ChunkSize::getByteCount)
+                .max()
+                .orElse(sizes.getMaxOtherByteCount());
     }
 
     private static boolean isNewer(ShardReport report, ShardReport held) {

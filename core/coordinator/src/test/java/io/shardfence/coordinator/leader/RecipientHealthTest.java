@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class RecipientHealthTest {
     private static final int CHUNK_COUNT = 8;
 
-    private final CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpec(3, CHUNK_COUNT, 0).setStopped(true));
+    private final CoordinatorCluster cluster =
+            new CoordinatorCluster(Specs.createSpec(3, CHUNK_COUNT, 0).setStopped(true));
 
     @Test
     void balancerWaitsForASilentServerUntilTheRepairTimeout() {
@@ -61,6 +62,7 @@ class RecipientHealthTest {
     }
 
     private void killServer() {
-        cluster.shards.deadServers.add(cluster.getView().getTopology().getShards(1).getReplicas(2));
+        cluster.shards.deadServers.add(
+                cluster.getView().getTopology().getShards(1).getReplicas(2));
     }
 }

@@ -145,6 +145,15 @@ public final class ShardState {
         return byteCount;
     }
 
+    /** Estimates the size of a Raft snapshot: owned rows, staged rows and write records. */
+    public long estimateStoredByteCount() {
+        long stagedByteCount = copies.getAll().stream()
+                .filter(copy -> !copy.outgoing)
+                .mapToLong(Copy::getByteCount)
+                .sum();
+        return byteCount + stagedByteCount + writeRecords.estimateByteCount();
+    }
+
     /** Returns the highest map version of any commit applied here. */
     public long getMapVersion() {
         return mapVersion;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The results of writes that their clients may still retry. See journal/write-deduplication.md for the argument. */
 final class WriteRecords {
+    private static final int TYPICAL_RECORD_BYTES = 24;
     private static final int MAX_RECORD_COUNT = 1 << 17;
 
     private final KeyValueStore store;
@@ -114,6 +115,10 @@ final class WriteRecords {
         evictionBound = Math.max(evictionBound, prepare.getEvictionBound());
         floors.recordEpoch(prepare.getMaxEpoch());
         prepare.getWriteRecordsList().forEach(this::insertRecord);
+    }
+
+    long estimateByteCount() {
+        return (long) recordCount * TYPICAL_RECORD_BYTES;
     }
 
     /** Evicts the least recently used sessions. Only a floor above all of its applied writes remains of each. */

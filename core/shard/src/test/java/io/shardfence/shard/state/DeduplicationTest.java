@@ -36,6 +36,16 @@ class DeduplicationTest {
         assertThat(recipient.readRow("key")).isEqualTo("second");
     }
 
+    /** A rebuild slows writes in step with this estimate, so one that is far too low lets them outrun it. */
+    @Test
+    void estimateOfASnapshotIncludesTheRecordsOfWritesWithoutEffect() {
+        long byteCount = donor.state.estimateStoredByteCount();
+
+        donor.writeRow(createWrite(2, "key", "third").setKind(OperationKind.OPERATION_KIND_SET_IF_ABSENT));
+
+        assertThat(donor.state.estimateStoredByteCount()).isGreaterThan(byteCount);
+    }
+
     @Test
     void delayedAttemptBelowTheFloorIsNotApplied() {
         donor.writeRow(createWrite(2, "other", "value").setSequenceFloor(2));
