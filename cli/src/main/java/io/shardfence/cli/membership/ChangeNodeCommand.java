@@ -43,15 +43,11 @@ abstract class ChangeNodeCommand extends ChangeCommand {
                 reply, () -> describeChange(added, removedName) + describeJob(file, removedName, reply.getId()));
     }
 
-    boolean isForced() {
-        return false;
-    }
+    void applyOptions(io.shardfence.protocol.wire.ChangeNodeCommand.Builder change) {}
 
     final io.shardfence.protocol.wire.ChangeNodeCommand createChange(@Nullable NodeEntry added, String removedName) {
         var change = io.shardfence.protocol.wire.ChangeNodeCommand.newBuilder().setRemove(removedName);
-        if (isForced()) {
-            change.setForce(true);
-        }
+        applyOptions(change);
         return (added == null
                         ? change
                         : change.setNode(added.toNodeInfo().toBuilder().clearId()))

@@ -1,5 +1,7 @@
 package io.shardfence.cli.membership;
 
+import picocli.CommandLine.Mixin;
+import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobWatcher;
@@ -34,9 +36,15 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
                     "Remove a server even if a shard's majority ends in one zone or host, or the other disks lack room.")
     private boolean force;
 
+    @Mixin
+    private LatencyBudgetOption latencyBudget = new LatencyBudgetOption();
+
     @Override
-    final boolean isForced() {
-        return force;
+    final void applyOptions(io.shardfence.protocol.wire.ChangeNodeCommand.Builder change) {
+        if (force) {
+            change.setForce(true);
+        }
+        latencyBudget.findBudgetUs().ifPresent(change::setLatencyBudgetUs);
     }
 
     final int removeNode(AdminClient admin, String name) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator;
 
+import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.LinkHandover;
@@ -206,18 +207,18 @@ public final class CoordinatorNode implements Endpoint {
         liveness.onHeartbeat(peer, heartbeat);
         Leader leader = getLeader();
         if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {
-            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, findSettings());
+            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, findSettings(peer));
         }
         if (leader != null && peer > 0) {
             leader.onHeartbeat(peer, heartbeat);
         } else if (peer > 0) {
-            relay.onHeartbeat(peer, heartbeat, topology, findSettings());
+            relay.onHeartbeat(peer, heartbeat, topology, findSettings(peer));
         }
     }
 
-    private @Nullable Settings findSettings() {
+    private @Nullable Settings findSettings(int server) {
         ClusterState state = machine == null ? null : machine.getState();
-        return state == null ? null : state.getSettings();
+        return state == null ? null : ServerSettings.getSettings(state, server);
     }
 
     private void runTick() {

@@ -190,6 +190,7 @@ final class CommandValidator {
         problems.checkCondition(
                 change.hasNode() || !change.getRemove().isEmpty(), "one of node and remove is required");
         checkOptionalName("remove", change.getRemove());
+        checkLatencyBudget(change.getLatencyBudgetUs());
         if (!change.hasNode()) {
             return;
         }

@@ -37,6 +37,9 @@ public final class JobPlanner {
 
     /** Returns the latency budget that the job {@code command} has in place of the cluster's. */
     public static OptionalLong findLatencyBudgetUs(Command command) {
+        if (command.getChangeNode().hasLatencyBudgetUs()) {
+            return OptionalLong.of(command.getChangeNode().getLatencyBudgetUs());
+        }
         if (command.getDrain().hasLatencyBudgetUs()) {
             return OptionalLong.of(command.getDrain().getLatencyBudgetUs());
         }

@@ -159,6 +159,7 @@ public final class NodeActions {
                 .setForce(command.getChangeNode().getForce())
                 .setProgress(progress)
                 .setBeginTimeUs(context.timeUs);
+        JobPlanner.findLatencyBudgetUs(command).ifPresent(job::setLatencyBudgetUs);
         state.jobs.beginJob(new ActiveJob(JobRecord.newBuilder().setJob(job).build()));
     }
 

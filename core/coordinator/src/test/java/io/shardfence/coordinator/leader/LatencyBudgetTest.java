@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -33,13 +34,7 @@ class LatencyBudgetTest {
 
     @Test
     void everyServerReceivesTheDefaultAndEachChange() {
-        Map<Integer, Long> budgetsByServer = new TreeMap<>();
-        cluster.network.addFilter((sender, receiver, lane, message) -> {
-            if (message.getCoordinatorHeartbeat().hasLatencyBudgetUs()) {
-                budgetsByServer.put(receiver, message.getCoordinatorHeartbeat().getLatencyBudgetUs());
-            }
-            return true;
-        });
+        Map<Integer, Long> budgetsByServer = recordBudgets();
         cluster.scheduler.runFor(1_000);
         assertThat(budgetsByServer.values()).hasSize(7).containsOnly(5_000L);
 
@@ -79,6 +74,23 @@ class LatencyBudgetTest {
     }
 
     @Test
+    void removalBudgetReachesOnlyTheServersOfItsShardsUntilItEnds() {
+        Map<Integer, Long> budgetsByServer = recordBudgets();
+        cluster.shards.maxConvergedVersion = cluster.getView().getTopology().getVersion();
+        cluster.runSuccessfully(Command.newBuilder().setId("job")
+                .setChangeNode(ChangeNodeCommand.newBuilder().setRemove(getName(getReplicas(0).get(1))).setLatencyBudgetUs(0)).build());
+        beginMoves();
+        cluster.scheduler.runFor(3_000);
+
+        assertThat(budgetsByServer.keySet()).filteredOn(server -> budgetsByServer.get(server) == 0)
+                .hasSize(4).hasSameElementsAs(cluster.getView().getTopology().getShards(0).getReplicasList());
+
+        cluster.runSuccessfully(Commands.createAbort("abort", "job"));
+        cluster.scheduler.runFor(1_000);
+        assertThat(budgetsByServer.values()).containsOnly(5_000L);
+    }
+
+    @Test
     void balancerCopiesFollowTheClusterBudget() {
         beginMoves();
 
@@ -115,6 +127,17 @@ class LatencyBudgetTest {
 
     private static Command createBudgetUpdate(long budgetUs) {
         return Commands.createSettingsUpdate("budget", Settings.newBuilder().setLatencyBudgetUs(budgetUs));
+    }
+
+    private Map<Integer, Long> recordBudgets() {
+        Map<Integer, Long> budgetsByServer = new TreeMap<>();
+        cluster.network.addFilter((sender, receiver, lane, message) -> {
+            if (message.getCoordinatorHeartbeat().hasLatencyBudgetUs()) {
+                budgetsByServer.put(receiver, message.getCoordinatorHeartbeat().getLatencyBudgetUs());
+            }
+            return true;
+        });
+        return budgetsByServer;
     }
 
     private void beginMoves() {
