@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The net effect of some writes on one key range, in key order. */
 final class SortedOverlay {
-    private final KeyRange range;
+    /** Null stands for all keys. */
+    private final @Nullable KeyRange range;
+
     private final TreeMap<byte[], Write.Point> points = new TreeMap<>(Arrays::compareUnsigned);
     private final RangeMap<Boolean> deletedRanges = new RangeMap<>();
+
+    SortedOverlay() {
+        range = null;
+    }
 
     SortedOverlay(KeyRange range) {
         this.range = range;
@@ -25,7 +31,7 @@ final class SortedOverlay {
     /** The database must have an ingestion that overlaps the range. */
     void apply(Write write) {
         if (write instanceof Write.Point point) {
-            if (range.contains(point.key())) {
+            if (range == null || range.contains(point.key())) {
                 points.put(point.key(), point);
             }
         } else if (write instanceof Write.RangeDeletion deletion) {
@@ -38,9 +44,17 @@ final class SortedOverlay {
     }
 
     void deleteRange(KeyRange deletedRange) {
-        if (range.overlaps(deletedRange)) {
+        if (range == null ? !deletedRange.isEmpty() : range.overlaps(deletedRange)) {
             points.subMap(deletedRange.start(), deletedRange.end()).clear();
             deletedRanges.put(deletedRange, true);
+        }
+    }
+
+    /** Applies the net effect on {@code subrange} to {@code target}. */
+    void applyTo(SortedOverlay target, KeyRange subrange) {
+        if (!subrange.isEmpty()) {
+            deletedRanges.listOverlapping(subrange).forEach(entry -> target.deleteRange(entry.range()));
+            iteratePoints(subrange).forEachRemaining(target::apply);
         }
     }
 

@@ -35,6 +35,11 @@ final class StoreWriter {
     /** The writes of the open batch that the database does not have. */
     private List<Write> stagedWrites = new ArrayList<>();
 
+    /** The first {@link #indexedWriteCount} staged writes. Small moves take thousands of snapshots within one batch. */
+    private SortedOverlay stagedIndex = new SortedOverlay();
+
+    private int indexedWriteCount;
+
     private volatile boolean backlogged;
 
     StoreWriter(
@@ -83,15 +88,23 @@ final class StoreWriter {
 
     void commitStagedWrites() throws RocksDBException, IOException {
         writeBatch(stagedWrites);
-        stagedWrites = new ArrayList<>();
+        replaceStagedWrites(new ArrayList<>());
         unlinkCorruptFiles();
     }
 
     /** Returns what a RocksDB snapshot that is taken now needs on top, to show {@code range} as the logic saw it. */
     SortedOverlay createOverlay(KeyRange range) {
         SortedOverlay overlay = new SortedOverlay(range, deletedRanges.getPublishedRanges());
-        stagedWrites.forEach(overlay::apply);
+        stagedWrites.subList(indexedWriteCount, stagedWrites.size()).forEach(stagedIndex::apply);
+        indexedWriteCount = stagedWrites.size();
+        stagedIndex.applyTo(overlay, range);
         return overlay;
+    }
+
+    private void replaceStagedWrites(List<Write> writes) {
+        stagedWrites = writes;
+        stagedIndex = new SortedOverlay();
+        indexedWriteCount = 0;
     }
 
     /** Compaction cannot remove a damaged file, and the next write to its range would prevent unlinking it. */
@@ -239,7 +252,7 @@ final class StoreWriter {
                 outside.add(write);
             }
         }
-        stagedWrites = outside;
+        replaceStagedWrites(outside);
         return inside;
     }
 
