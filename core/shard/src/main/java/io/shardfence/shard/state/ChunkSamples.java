@@ -29,12 +29,12 @@ public final class ChunkSamples {
 
     private static final int MAX_ENTRIES_PER_CHUNK = 512;
     private static final int MIN_ENTRIES_PER_CHUNK = 4;
-    private static final int LARGEST_CHUNK_COUNT = 32;
     /** Independent of the hash that gives a key its position. */
     private static final LongHashFunction HASH = LongHashFunction.xx(1);
 
     private final KeyValueStore store;
     private final Int2ObjectLinkedOpenHashMap<ByteSample> samples = new Int2ObjectLinkedOpenHashMap<>();
+    private final LargestChunks largestChunks = new LargestChunks(samples);
     private final RoaringBitmap occupiedChunks = new RoaringBitmap();
     private final IntLinkedOpenHashSet dirtyChunks = new IntLinkedOpenHashSet();
 
@@ -76,6 +76,7 @@ public final class ChunkSamples {
                 HASH.hashBytes(rowKey, rowKey.length - keyLength, keyLength),
                 value == null ? 0 : getRowBytes(keyLength, value.length),
                 Math.max(MIN_ENTRIES_PER_CHUNK, Math.min(MAX_ENTRIES_PER_CHUNK, MAX_ENTRY_COUNT / samples.size())))) {
+            largestChunks.recordSize(chunk, sample.getByteCount());
             dirtyChunks.add(chunk);
         }
         return sample.getByteCount() - oldByteCount;
@@ -104,25 +105,7 @@ public final class ChunkSamples {
     }
 
     public ChunkSizes computeSizes() {
-        TreeSet<ChunkSize> largest =
-                new TreeSet<>(Comparator.comparingLong(ChunkSize::getByteCount).thenComparingInt(ChunkSize::getChunk));
-        long maxOtherByteCount = 0;
-        for (var sample : Int2ObjectMaps.fastIterable(samples)) {
-            if (sample.getValue().getByteCount() > maxOtherByteCount) {
-                largest.add(ChunkSize.newBuilder()
-                        .setChunk(sample.getIntKey())
-                        .setByteCount(sample.getValue().getByteCount())
-                        .build());
-                if (largest.size() > LARGEST_CHUNK_COUNT) {
-                    maxOtherByteCount = largest.first().getByteCount();
-                    largest.remove(largest.first());
-                }
-            }
-        }
-        return ChunkSizes.newBuilder()
-                .addAllLargestChunks(largest)
-                .setMaxOtherByteCount(maxOtherByteCount)
-                .build();
+        return largestChunks.computeSizes();
     }
 
     void saveChanges() {
@@ -140,6 +123,7 @@ public final class ChunkSamples {
 
     private void putSample(int chunk, ByteSample sample) {
         samples.put(chunk, sample);
+        largestChunks.recordSize(chunk, sample.getByteCount());
         occupiedChunks.add(chunk);
     }
 

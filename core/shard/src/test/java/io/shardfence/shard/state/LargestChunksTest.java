@@ -1,0 +1,57 @@
+package io.shardfence.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.protocol.wire.ChunkSize;
+import io.shardfence.protocol.wire.ChunkSizes;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LargestChunksTest {
+    private static final int CHUNK_COUNT = 20_000;
+
+    private final Int2ObjectMap<ByteSample> samples = new Int2ObjectLinkedOpenHashMap<>();
+    private final LargestChunks largestChunks = new LargestChunks(samples);
+
+    LargestChunksTest() {
+        IntStream.range(0, CHUNK_COUNT).forEach(chunk -> setSize(chunk, 10));
+    }
+
+    @Test
+    void everyChunkIsListedOrWithinTheBoundWhileSizesChange() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 1; round <= 30; round++) {
+            for (int count = 0; count < 50; count++) {
+                setSize(random.nextInt(CHUNK_COUNT), random.nextInt(1, 1000 * round));
+            }
+            ChunkSizes sizes = largestChunks.computeSizes();
+
+            List<Integer> listed = sizes.getLargestChunksList().stream().map(ChunkSize::getChunk).toList();
+            assertThat(sizes.getLargestChunksList()).allMatch(size -> size.getByteCount() == samples.get(size.getChunk()).getByteCount());
+            assertThat(samples.keySet().intStream().filter(chunk -> samples.get(chunk).getByteCount() > sizes.getMaxOtherByteCount()))
+                    .isSubsetOf(listed);
+            samples.remove((int) listed.get(0));
+        }
+    }
+
+    @Test
+    void boundFallsAgainAfterTheLargeChunksHaveLeft() {
+        IntStream.range(0, 100).forEach(chunk -> setSize(chunk, 1 << 20));
+        assertThat(largestChunks.computeSizes().getMaxOtherByteCount()).isEqualTo(1 << 20);
+
+        IntStream.range(0, 100).forEach(samples::remove);
+
+        assertThat(IntStream.range(0, 5).mapToLong(count -> largestChunks.computeSizes().getMaxOtherByteCount())).endsWith(10L);
+    }
+
+    private void setSize(int chunk, int byteCount) {
+        ByteSample sample = new ByteSample();
+        sample.setRowSize(0, byteCount, 1);
+        samples.put(chunk, sample);
+        largestChunks.recordSize(chunk, sample.getByteCount());
+    }
+}
