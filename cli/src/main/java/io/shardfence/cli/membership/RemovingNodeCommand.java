@@ -1,11 +1,10 @@
 package io.shardfence.cli.membership;
 
-import picocli.CommandLine.Mixin;
-import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobWatcher;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
@@ -15,6 +14,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ServerPlan;
 import java.io.IOException;
 import java.util.StringJoiner;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code node remove} and {@code node replace} share. */

@@ -1,11 +1,11 @@
 package io.shardfence.coordinator;
 
-import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.monitor.ServerLinks;
+import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.monitor.TopologyRelay;
 import io.shardfence.coordinator.request.LocalReplica;

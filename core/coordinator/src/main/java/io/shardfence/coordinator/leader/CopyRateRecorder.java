@@ -2,6 +2,7 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.CopyBottleneck;
 import io.shardfence.protocol.wire.CopyRate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class CopyRateRecorder {
     private final LeaderContext context;
     private final Proposer proposer;
     private @Nullable ServerTraffic traffic;
+    private long moveCount;
     private long beginMs;
     private long lastProgressMs;
     private long loggedMs;
@@ -25,6 +27,11 @@ final class CopyRateRecorder {
     CopyRateRecorder(LeaderContext context, Proposer proposer) {
         this.context = context;
         this.proposer = proposer;
+    }
+
+    void recordCommit(Copy copy) {
+        moveCount++;
+        recordLoad(copy, ShardLoads.CHUNK_COST_BYTES);
     }
 
     void recordLoad(Copy copy, long load) {
@@ -39,9 +46,11 @@ final class CopyRateRecorder {
         boolean isMeasurable = isCopying
                 && context.state().getSettings().getServerBytesPerSecond() == 0
                 && context.state().jobs.getActive().stream()
-                        .allMatch(job -> job.getDescription().getBytesPerSecond() == 0);
+                        .allMatch(job -> job.getDescription().getBytesPerSecond() == 0
+                                && job.findLatencyBudgetUs().isEmpty());
         if (traffic == null) {
             traffic = isMeasurable ? new ServerTraffic(context) : null;
+            moveCount = 0;
             beginMs = nowMs;
             loggedMs = nowMs;
             return;
@@ -49,19 +58,21 @@ final class CopyRateRecorder {
         boolean endsPeriod = !isMeasurable || nowMs - beginMs >= MAX_PERIOD_MS;
         if (lastProgressMs > loggedMs && (endsPeriod || nowMs - loggedMs >= LOG_INTERVAL_MS)) {
             loggedMs = nowMs;
-            logRate(traffic.getMaxLoad(), lastProgressMs - beginMs);
+            logRate(traffic.findBottleneck(moveCount), traffic.getMaxLoad(), lastProgressMs - beginMs);
         }
         if (endsPeriod) {
             traffic = null;
         }
     }
 
-    private void logRate(long load, long durationMs) {
-        long minDurationMs =
-                Math.min(REPRESENTATIVE_PERIOD_MS, context.state().getCopyRate().getDurationMs());
+    private void logRate(CopyBottleneck bottleneck, long load, long durationMs) {
+        long minDurationMs = Math.min(
+                REPRESENTATIVE_PERIOD_MS,
+                context.state().getCopyRate(bottleneck).getDurationMs());
         if (load >= MIN_LOAD && durationMs >= Math.max(MIN_PERIOD_MS, minDurationMs)) {
             proposer.submitAction(CoordinatorAction.newBuilder()
                     .setRecordCopyRate(CopyRate.newBuilder()
+                            .setBottleneck(bottleneck)
                             .setBytesPerSecond(load * 1000 / durationMs)
                             .setDurationMs(durationMs)));
         }

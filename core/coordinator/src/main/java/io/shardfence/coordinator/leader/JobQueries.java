@@ -7,7 +7,6 @@ import io.shardfence.coordinator.state.JobPlanner;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.CopyRate;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobState;
@@ -18,9 +17,6 @@ import java.util.TreeSet;
 
 /** Describes jobs with their live progress, and estimates what a job would move. */
 record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capacity, NodeRemovals removals) {
-    /** For one server, until the cluster has measured its own rate. */
-    private static final long ASSUMED_BYTES_PER_SECOND = 50 << 20;
-
     Job describeJob(Job job) {
         ActiveJob active = context.state().jobs.findActive(job.getId());
         if (active == null) {
@@ -82,7 +78,7 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
         }
         PlanReply.Builder reply =
                 command.hasDrain() ? describeDrain(command.getDrain().getShard()) : describeReshard(plan);
-        estimateDuration(reply, command, plan);
+        new DurationEstimator(context, command, plan, reply).estimateDuration();
         return AdminReply.newBuilder().setPlan(reply);
     }
 
@@ -114,52 +110,5 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
             recipients.add(transfer.recipient());
         }
         return reply.addAllDonors(donors).addAllRecipients(recipients);
-    }
-
-    /** The job lasts as long as its busiest server needs, or as long as the stricter of the two limits allows. */
-    private void estimateDuration(PlanReply.Builder reply, Command command, JobPlan plan) {
-        CopyRate measured = context.state().getCopyRate();
-        boolean isMeasured = measured.getBytesPerSecond() > 0;
-        applyRate(
-                reply,
-                computeMaxServerLoad(reply, command, plan, ShardLoads.CHUNK_COST_BYTES),
-                isMeasured ? measured.getBytesPerSecond() : ASSUMED_BYTES_PER_SECOND,
-                isMeasured
-                        ? "%s for each server, measured over the latest " + Math.max(1, measured.getDurationMs() / 1000)
-                                + " s of moves"
-                        : "an assumed %s for each server, because no moves have been measured yet");
-        applyRate(
-                reply,
-                computeMaxServerLoad(reply, command, plan, 0),
-                context.state().getSettings().getServerBytesPerSecond(),
-                "the limit of %s for each server");
-        applyRate(reply, reply.getEstimatedBytes(), JobPlanner.getBytesPerSecond(command), "the job's throttle of %s");
-    }
-
-    private long computeMaxServerLoad(PlanReply.Builder reply, Command command, JobPlan plan, long moveCostBytes) {
-        ServerTraffic traffic = new ServerTraffic(context);
-        for (JobPlan.Transfer transfer : plan.transfers()) {
-            traffic.addCopy(
-                    transfer.donor(),
-                    transfer.recipient(),
-                    context.estimateByteCount(transfer.donor(), transfer.getChunkCount()) + moveCostBytes);
-        }
-        if (command.hasDrain()) {
-            long load = reply.getEstimatedBytes() + moveCostBytes * reply.getChunkCount();
-            for (int recipient : reply.getRecipientsList()) {
-                traffic.addCopy(command.getDrain().getShard(), recipient, load / reply.getRecipientsCount());
-            }
-        }
-        return traffic.getMaxLoad();
-    }
-
-    /** Lengthens the estimate to what {@code bytesPerSecond} needs. {@code basis} has a placeholder for that rate. */
-    private static void applyRate(PlanReply.Builder reply, long byteCount, long bytesPerSecond, String basis) {
-        long durationMs =
-                bytesPerSecond == 0 ? -1 : (long) Math.ceil(1000.0 * (double) byteCount / (double) bytesPerSecond);
-        if (durationMs >= reply.getEstimatedDurationMs()) {
-            reply.setEstimatedDurationMs(durationMs)
-                    .setEstimateBasis(basis.replace("%s", CapacityCheck.formatBytes(bytesPerSecond) + "/s"));
-        }
     }
 }

@@ -77,7 +77,7 @@ final class MoveTracker {
             getMeter(tracked).recordProgress(0, 1);
         }
         if (copy.isCommitted()) {
-            rateRecorder.recordLoad(copy, ShardLoads.CHUNK_COST_BYTES);
+            rateRecorder.recordCommit(copy);
         }
         if (tracked.moveId != copy.getMoveId() || copy.isCommitted()) {
             followMove(tracked);

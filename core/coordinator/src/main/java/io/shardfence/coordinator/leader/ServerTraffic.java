@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.CopyBottleneck;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.stream.IntStream;
 
@@ -8,7 +9,9 @@ final class ServerTraffic {
     private final LeaderContext context;
     private final Int2LongLinkedOpenHashMap sentByNode = new Int2LongLinkedOpenHashMap();
     private final Int2LongLinkedOpenHashMap receivedByNode = new Int2LongLinkedOpenHashMap();
-    private long maxLoad;
+    private long maxSentLoad;
+    private long maxReceivedLoad;
+    private long totalLoad;
 
     ServerTraffic(LeaderContext context) {
         this.context = context;
@@ -20,12 +23,13 @@ final class ServerTraffic {
     }
 
     void addSent(int donor, long load) {
-        maxLoad = Math.max(maxLoad, sentByNode.addTo(getLeaderNode(donor), load) + load);
+        totalLoad += load;
+        maxSentLoad = Math.max(maxSentLoad, sentByNode.addTo(getLeaderNode(donor), load) + load);
     }
 
     void addReceived(int recipient, long load) {
         for (int node : context.state().getTopology().getShards(recipient).getReplicasList()) {
-            maxLoad = Math.max(maxLoad, receivedByNode.addTo(node, load) + load);
+            maxReceivedLoad = Math.max(maxReceivedLoad, receivedByNode.addTo(node, load) + load);
         }
     }
 
@@ -56,7 +60,17 @@ final class ServerTraffic {
 
     /** Returns the load of the busiest server, in its busier direction. */
     long getMaxLoad() {
-        return maxLoad;
+        return Math.max(maxSentLoad, maxReceivedLoad);
+    }
+
+    /** The loads must include the fixed cost of {@code moveCount} moves. */
+    CopyBottleneck findBottleneck(long moveCount) {
+        if (2 * moveCount * ShardLoads.CHUNK_COST_BYTES > totalLoad) {
+            return CopyBottleneck.COPY_BOTTLENECK_MOVE_COUNT;
+        }
+        return maxSentLoad >= maxReceivedLoad
+                ? CopyBottleneck.COPY_BOTTLENECK_DONOR
+                : CopyBottleneck.COPY_BOTTLENECK_RECIPIENT;
     }
 
     private int getLeaderNode(int shard) {

@@ -3,10 +3,10 @@ package io.shardfence.coordinator.monitor;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Topologies;
-import java.util.List;
-import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Settings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the cluster's settings that servers enforce. */
@@ -20,7 +20,9 @@ public final class ServerSettings {
                     && job.findLatencyBudgetUs().isPresent()
                     && state.canOpenMoves(job.getId())
                     && sharesChangingShard(state, server, job.getDescription().getNode())) {
-                return state.getSettings().toBuilder().setLatencyBudgetUs(job.findLatencyBudgetUs().orElseThrow()).build();
+                return state.getSettings().toBuilder()
+                        .setLatencyBudgetUs(job.findLatencyBudgetUs().orElseThrow())
+                        .build();
             }
         }
         return state.getSettings();
@@ -28,8 +30,10 @@ public final class ServerSettings {
 
     private static boolean sharesChangingShard(ClusterState state, int server, String leavingName) {
         NodeInfo leaving = state.membership.findNode(leavingName);
-        return leaving != null && state.getTopology().getShardsList().stream()
-                .anyMatch(shard -> shard.getReplicasList().containsAll(List.of(leaving.getId(), server)) && Topologies.isChangingReplicas(shard));
+        return leaving != null
+                && state.getTopology().getShardsList().stream()
+                        .anyMatch(shard -> shard.getReplicasList().containsAll(List.of(leaving.getId(), server))
+                                && Topologies.isChangingReplicas(shard));
     }
 
     /** Returns a heartbeat that carries {@code settings}, which are null until the coordinator has applied an entry. */

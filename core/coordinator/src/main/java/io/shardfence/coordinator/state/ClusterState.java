@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.CoordinatorEntry;
+import io.shardfence.protocol.wire.CopyBottleneck;
 import io.shardfence.protocol.wire.CopyRate;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.DailyWindows;
@@ -22,7 +23,9 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.Topology;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's replicated state. Only {@link #applyAction} changes it, and it is the same on every replica. */
@@ -54,7 +57,7 @@ public final class ClusterState implements CoordinatorView {
     private final StateContext context;
     private final String clusterId;
     private Settings settings;
-    private CopyRate copyRate;
+    private final Map<CopyBottleneck, CopyRate> copyRates = new EnumMap<>(CopyBottleneck.class);
     private boolean initialized;
     private long actionCount;
     private boolean rolledBack;
@@ -74,7 +77,7 @@ public final class ClusterState implements CoordinatorView {
                 .setLatencyBudgetUs(Defaults.LATENCY_BUDGET_US)
                 .mergeFrom(checkpoint.getSettings())
                 .build();
-        copyRate = checkpoint.getCopyRate();
+        checkpoint.getCopyRatesList().forEach(rate -> copyRates.put(rate.getBottleneck(), rate));
         membership = new Membership(checkpoint);
         map = new ChunkMap(context.store, checkpoint.getTopology(), checkpoint.getMapVersion());
         copies = new CopyTable(context, checkpoint);
@@ -132,7 +135,7 @@ public final class ClusterState implements CoordinatorView {
                 .setMapVersion(map.getVersion())
                 .setActionCount(actionCount)
                 .setRolledBack(rolledBack)
-                .setCopyRate(copyRate)
+                .addAllCopyRates(copyRates.values())
                 .setScrubRequestCount(scrubRequestCount)
                 .setRestore(restores.getRecord())
                 .setCommandCount(commands.getCount())
@@ -252,7 +255,7 @@ public final class ClusterState implements CoordinatorView {
     }
 
     private boolean recordCopyRate(CopyRate measured) {
-        copyRate = measured;
+        copyRates.put(measured.getBottleneck(), measured);
         return true;
     }
 
@@ -308,8 +311,8 @@ public final class ClusterState implements CoordinatorView {
     }
 
     /** Returns the latest measurement, whose rate is 0 if there is none. */
-    public CopyRate getCopyRate() {
-        return copyRate;
+    public CopyRate getCopyRate(CopyBottleneck bottleneck) {
+        return copyRates.getOrDefault(bottleneck, CopyRate.getDefaultInstance());
     }
 
     public Settings getSettings() {

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.Forecast;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.PlanReply;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StatusReply;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +63,7 @@ class ForecastTest {
     @Test
     void dryRunUsesTheRateThatAnEarlierLeaderMeasured() {
         Command drain = Commands.createDrain("job", 1);
-        assertThat(getPlan(drain).getEstimateBasis()).startsWith("an assumed 50.0 MiB/s");
+        assertThat(getPlan(drain).getEstimateBasis()).startsWith("an assumed 100.0 MiB/s");
         cluster.releaseInitialHold();
         cluster.scheduler.runFor(90_000);
         cluster.stepDown();
@@ -92,6 +93,33 @@ class ForecastTest {
                         .mapToLong(CopyDirective::getBytesPerSecond)
                         .sum())
                 .isEqualTo(1 << 20);
+    }
+
+    @Test
+    void dryRunAppliesTheServerRateToCompressedBytes() {
+        cluster.shards.storedRatiosByShard.put(0, 0.25);
+        IntStream.rangeClosed(4, 6).forEach(server -> cluster.shards.diskBytesByServer.put(server, 1L << 40));
+        cluster.runSuccessfully(
+                Commands.createSettingsUpdate("rate", Settings.newBuilder().setServerBytesPerSecond(1 << 20)));
+        cluster.scheduler.runFor(1_000);
+
+        assertThat(getPlan(Commands.createDrain("job", 0)).getEstimatedDurationMs())
+                .isEqualTo(320_000);
+    }
+
+    @Test
+    void rateOfFullChunksIsNotAppliedToTinyOnes() {
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        cluster.shards.bytesByChunk.replaceAll((chunk, byteCount) -> 60_000L);
+        cluster.scheduler.runFor(5_000);
+        assertThat(getPlan(Commands.createDrain("job", 1)).getEstimateBasis()).startsWith("an assumed");
+
+        cluster.shards.bytesByChunk.replaceAll((chunk, byteCount) -> CHUNK_BYTES);
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(getPlan(Commands.createDrain("job", 1)).getEstimateBasis())
+                .startsWith("8.0 MiB/s for each server, measured");
     }
 
     private PlanReply getPlan(Command command) {

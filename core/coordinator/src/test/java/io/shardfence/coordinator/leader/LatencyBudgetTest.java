@@ -1,11 +1,11 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.ChangeNodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -77,13 +77,19 @@ class LatencyBudgetTest {
     void removalBudgetReachesOnlyTheServersOfItsShardsUntilItEnds() {
         Map<Integer, Long> budgetsByServer = recordBudgets();
         cluster.shards.maxConvergedVersion = cluster.getView().getTopology().getVersion();
-        cluster.runSuccessfully(Command.newBuilder().setId("job")
-                .setChangeNode(ChangeNodeCommand.newBuilder().setRemove(getName(getReplicas(0).get(1))).setLatencyBudgetUs(0)).build());
+        cluster.runSuccessfully(Command.newBuilder()
+                .setId("job")
+                .setChangeNode(ChangeNodeCommand.newBuilder()
+                        .setRemove(getName(getReplicas(0).get(1)))
+                        .setLatencyBudgetUs(0))
+                .build());
         beginMoves();
         cluster.scheduler.runFor(3_000);
 
-        assertThat(budgetsByServer.keySet()).filteredOn(server -> budgetsByServer.get(server) == 0)
-                .hasSize(4).hasSameElementsAs(cluster.getView().getTopology().getShards(0).getReplicasList());
+        assertThat(budgetsByServer.keySet())
+                .filteredOn(server -> budgetsByServer.get(server) == 0)
+                .hasSize(4)
+                .hasSameElementsAs(cluster.getView().getTopology().getShards(0).getReplicasList());
 
         cluster.runSuccessfully(Commands.createAbort("abort", "job"));
         cluster.scheduler.runFor(1_000);

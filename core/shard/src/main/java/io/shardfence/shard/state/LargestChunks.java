@@ -44,7 +44,10 @@ final class LargestChunks {
         for (int chunk : scans ? samples.keySet().toIntArray() : candidates.toArray()) {
             ByteSample sample = samples.get(chunk);
             if (sample != null && sample.getByteCount() > maxOtherByteCount) {
-                largest.add(ChunkSize.newBuilder().setChunk(chunk).setByteCount(sample.getByteCount()).build());
+                largest.add(ChunkSize.newBuilder()
+                        .setChunk(chunk)
+                        .setByteCount(sample.getByteCount())
+                        .build());
                 if (largest.size() > LARGEST_CHUNK_COUNT) {
                     maxOtherByteCount = largest.first().getByteCount();
                     largest.remove(largest.first());

@@ -30,9 +30,15 @@ class LargestChunksTest {
             }
             ChunkSizes sizes = largestChunks.computeSizes();
 
-            List<Integer> listed = sizes.getLargestChunksList().stream().map(ChunkSize::getChunk).toList();
-            assertThat(sizes.getLargestChunksList()).allMatch(size -> size.getByteCount() == samples.get(size.getChunk()).getByteCount());
-            assertThat(samples.keySet().intStream().filter(chunk -> samples.get(chunk).getByteCount() > sizes.getMaxOtherByteCount()))
+            List<Integer> listed = sizes.getLargestChunksList().stream()
+                    .map(ChunkSize::getChunk)
+                    .toList();
+            assertThat(sizes.getLargestChunksList())
+                    .allMatch(size ->
+                            size.getByteCount() == samples.get(size.getChunk()).getByteCount());
+            assertThat(samples.keySet()
+                            .intStream()
+                            .filter(chunk -> samples.get(chunk).getByteCount() > sizes.getMaxOtherByteCount()))
                     .isSubsetOf(listed);
             samples.remove((int) listed.get(0));
         }
@@ -45,7 +51,9 @@ class LargestChunksTest {
 
         IntStream.range(0, 100).forEach(samples::remove);
 
-        assertThat(IntStream.range(0, 5).mapToLong(count -> largestChunks.computeSizes().getMaxOtherByteCount())).endsWith(10L);
+        assertThat(IntStream.range(0, 5)
+                        .mapToLong(count -> largestChunks.computeSizes().getMaxOtherByteCount()))
+                .endsWith(10L);
     }
 
     private void setSize(int chunk, int byteCount) {
