@@ -22,7 +22,8 @@ final class BackgroundMonitor {
     private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;
     private static final long MIN_BYTES_PER_SECOND = 6 << 20;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
-    private static final long RECLAIMING_BYTES_PER_SECOND = 32 << 20;
+    private static final long RECLAIMING_BYTES_PER_SECOND = 64 << 20;
+    private static final long MIN_INGESTION_BYTES_PER_SECOND = 32 << 20;
 
     /** Whatever rate is requested, the compaction debt is paid within this time, and a memtable within the next. */
     private static final int DEBT_DEADLINE_S = 40;
@@ -223,9 +224,9 @@ final class BackgroundMonitor {
     }
 
     private void applyRate() {
-        long rate = Math.max(baseBytesPerSecond, ingestionWaiting ? ingestedBytesPerSecond : 0);
-        database.rateLimiter.setBytesPerSecond(
-                ingestionWaiting || reclaimingCount.get() > 0 ? Math.max(rate, RECLAIMING_BYTES_PER_SECOND) : rate);
+        long ingestionRate = ingestionWaiting ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, ingestedBytesPerSecond) : 0;
+        long reclaimingRate = reclaimingCount.get() > 0 && !database.moves.isActive() ? RECLAIMING_BYTES_PER_SECOND : 0;
+        database.rateLimiter.setBytesPerSecond(Math.max(baseBytesPerSecond, Math.max(ingestionRate, reclaimingRate)));
     }
 
     private void setDiskNearlyFull(boolean nearlyFull) {

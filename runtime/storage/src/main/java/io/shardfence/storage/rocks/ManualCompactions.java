@@ -34,7 +34,7 @@ final class ManualCompactions {
                     database.rocks.getDefaultColumnFamily(), range.start(), range.end(), rangeOptions);
             return true;
         } catch (RocksDBException e) {
-            errors.handleError(e);
+            handleError(e);
             return false;
         } finally {
             monitor.endReclaiming();
@@ -55,12 +55,16 @@ final class ManualCompactions {
                     .compactFiles(options, paths, tables.get(0).level(), 0, null)
                     .size();
         } catch (RocksDBException e) {
-            if (StateDatabase.hasCode(e, Status.Code.Aborted)
-                    || StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
-                return 0;
-            }
-            errors.handleError(e);
-            return tables.size();
+            return handleError(e) ? tables.size() : 0;
         }
+    }
+
+    /** Returns false if RocksDB only declined the compaction, as it does after a conflict and during a shutdown. */
+    private boolean handleError(RocksDBException error) throws RocksDBException {
+        boolean failed = StateDatabase.hasCode(error, Status.Code.IOError) || StateDatabase.isCorruption(error.getStatus());
+        if (failed) {
+            errors.handleError(error);
+        }
+        return failed;
     }
 }

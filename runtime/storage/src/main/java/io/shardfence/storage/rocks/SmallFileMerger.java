@@ -16,10 +16,14 @@ final class SmallFileMerger {
     /** Over the count of full files with the same bytes. Up to this, no ingested file is rewritten. */
     private static final double MAX_FILE_COUNT_RATIO = 1.5;
 
+    /** A minute, so that a short stop does not rewrite a copy that may still be aborted. */
+    private static final int MIN_IDLE_ROUND_COUNT = 120;
+
     private final StateDatabase database;
     private final ManualCompactions compactions;
     private final ArrayDeque<List<LiveTable>> plannedMerges = new ArrayDeque<>();
     private long plannedVersion = -1;
+    private long idleRoundCount;
 
     SmallFileMerger(StateDatabase database, ManualCompactions compactions) {
         this.database = database;
@@ -28,7 +32,8 @@ final class SmallFileMerger {
 
     /** Writes at most one file. */
     void runRound() throws RocksDBException {
-        if (database.moves.isActive()) {
+        idleRoundCount = database.moves.isActive() ? 0 : idleRoundCount + 1;
+        if (idleRoundCount < MIN_IDLE_ROUND_COUNT) {
             return;
         }
         long fileBytes = database.sizes.getTableFileBytes();

@@ -123,7 +123,7 @@ final class StateDatabase {
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
-                .setListeners(List.of(instance.registerResource(listener), level0Compactions));
+                .setListeners(List.of(instance.registerResource(listener), level0Compactions, instance.registerResource(new CompactionPriority())));
         rocks = instance.openDatabase();
         checkTableFiles();
     }
@@ -237,8 +237,6 @@ final class StateDatabase {
                 .setTargetFileSizeBase(sizes.getTableFileBytes())
                 .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes());
         setThreadCounts(options);
-        // Nice 19. Flushes keep their priority, because writes and copies wait for them.
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     }
 
     /** With {@code max_background_jobs}, one in four threads flushes, and a second compaction waits for a stall. */

@@ -46,6 +46,11 @@ final class StoreThreads {
         this.logicExecutor = logicExecutor;
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
+    static void lowerPriority() {
+        Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+    }
+
     void runOnLogicThread(Runnable task) {
         logicExecutor.execute(() -> {
             if (!closed) {
@@ -171,10 +176,9 @@ final class StoreThreads {
         }
 
         /** Runs {@code task} at the lowest priority, and again {@code intervalMs} after each run. */
-        @SuppressWarnings("ThreadPriorityCheck")
         void repeatInBackground(long intervalMs, Task task) {
             schedule(intervalMs, () -> {
-                Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+                lowerPriority();
                 task.run();
                 repeatInBackground(intervalMs, task);
             });
