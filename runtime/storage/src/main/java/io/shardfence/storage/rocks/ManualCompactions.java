@@ -61,7 +61,8 @@ final class ManualCompactions {
 
     /** Returns false if RocksDB only declined the compaction, as it does after a conflict and during a shutdown. */
     private boolean handleError(RocksDBException error) throws RocksDBException {
-        boolean failed = StateDatabase.hasCode(error, Status.Code.IOError) || StateDatabase.isCorruption(error.getStatus());
+        boolean failed =
+                StateDatabase.hasCode(error, Status.Code.IOError) || StateDatabase.isCorruption(error.getStatus());
         if (failed) {
             errors.handleError(error);
         }

@@ -25,7 +25,6 @@ import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.Range;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -123,7 +122,10 @@ final class StateDatabase {
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
-                .setListeners(List.of(instance.registerResource(listener), level0Compactions, instance.registerResource(new CompactionPriority())));
+                .setListeners(List.of(
+                        instance.registerResource(listener),
+                        level0Compactions,
+                        instance.registerResource(new CompactionPriority())));
         rocks = instance.openDatabase();
         checkTableFiles();
     }

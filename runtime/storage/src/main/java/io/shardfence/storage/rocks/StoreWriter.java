@@ -194,10 +194,7 @@ final class StoreWriter {
         }
         // A file that overlaps others goes to level 0.
         awaitCompaction();
-        retireRange(range);
-        if (deletedRanges.isDeletedAfterCrash(range, flusher.getDurableSequence())) {
-            flusher.flushAndWait();
-        }
+        prepareRange(range);
         awaitLevel0Compaction();
         database.moves.recordActivity();
         monitor.recordIngestion(ingestion.getPath().toFile().length());
@@ -214,6 +211,21 @@ final class StoreWriter {
             }
         });
         ingestion.complete();
+    }
+
+    /** Takes {@code range} out of the deleted ranges, durably, because an ingestion is durable by itself. */
+    private void prepareRange(KeyRange range) throws RocksDBException, IOException {
+        if (!deletedRanges.getPublishedRanges().listOverlapping(range).isEmpty()) {
+            // A copy that was rewound then needs no tombstone, which would keep its new files above the last level.
+            if (deletedRanges.hasRangeAbove(flusher.getDurableSequence())) {
+                flusher.flushAndWait();
+            }
+            retryWhileDiskIsFull(() -> deletedRanges.unlinkFiles(flusher.getDurableSequence()));
+            retireRange(range);
+        }
+        if (deletedRanges.isDeletedAfterCrash(range, flusher.getDurableSequence())) {
+            flusher.flushAndWait();
+        }
     }
 
     private void awaitLevel0Compaction() throws RocksDBException {

@@ -95,6 +95,23 @@ class MovedTablesTest {
         }
     }
 
+    @Test
+    void copyThatIsRewoundReplacesItsFilesWithoutACompaction() {
+        try (StoreDriver driver = openWithEndlessMoves(() -> SmallStores.CAPACITY_BYTES)) {
+            driver.deleteRange(ingestFiles(driver, 2));
+            driver.store.commit();
+
+            KeyRange copy = ingestFiles(driver, 2);
+
+            assertThat(driver.countRows(copy)).isEqualTo(2 * FILE_ROW_COUNT);
+            assertThat(driver.store.getDatabase().listTables())
+                    .filteredOn(table -> table.byteCount() > 10_000)
+                    .hasSize(2)
+                    .allMatch(LiveTable::isInLastLevel);
+            assertThat(driver.getBackgroundByteCount()).isLessThan(100_000);
+        }
+    }
+
     private StoreDriver openWithEndlessMoves(LongSupplier freeBytes) {
         return new StoreDriver(
                 directory, (path, executor) -> SmallStores.openWithEndlessMoves(path, executor, freeBytes));

@@ -86,7 +86,10 @@ class RocksStateStoreTest {
             assertThat(driver.readValue(StoreDriver.createKey(0, 0))).hasSize(100_000);
 
             for (Path link : links) {
-                Files.deleteIfExists(link);
+                // RocksDB may have removed the link itself, and given its name to a real table file.
+                if (Files.isSymbolicLink(link)) {
+                    Files.deleteIfExists(link);
+                }
             }
             driver.flush();
             driver.close();

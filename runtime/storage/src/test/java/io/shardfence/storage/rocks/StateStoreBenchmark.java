@@ -145,10 +145,10 @@ final class StateStoreBenchmark {
                 ? StoreDriver.createKey(StoreDriver.getCopyStorageId((int) (row / ROWS_PER_MIB)), row % ROWS_PER_MIB)
                 : StoreDriver.createKey(0, row);
         measurePhase("idle", () -> {
-// Merges begin after a minute.
-runFor(65);
-waitForStableFiles();
-});
+            // Merges begin after a minute.
+            runFor(65);
+            waitForStableFiles();
+        });
         measurePhase("overwrites", () -> {
             for (long index = 0; index < rowCount / 20; index++) {
                 driver.putRow(createKey.apply(random.nextLong(rowCount)), StoreDriver.createValue(index));
