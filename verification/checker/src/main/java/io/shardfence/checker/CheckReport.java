@@ -10,7 +10,7 @@ public record CheckReport(List<PromiseReport> promises) {
     }
 
     public PromiseReport getReport(Promise promise) {
-        return promises.get(promise.getNumber() - 1);
+        return promises.get(promise.ordinal());
     }
 
     /** Returns the described violations, each prefixed with the number of its promise. */

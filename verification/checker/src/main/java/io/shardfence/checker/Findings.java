@@ -21,12 +21,12 @@ final class Findings {
 
     void addEvidence(Promise promise, String label, long count) {
         if (count > 0) {
-            entries.get(promise.getNumber() - 1).evidence.merge(label, count, Long::sum);
+            entries.get(promise.ordinal()).evidence.merge(label, count, Long::sum);
         }
     }
 
     void addViolation(Promise promise, String description) {
-        Entry entry = entries.get(promise.getNumber() - 1);
+        Entry entry = entries.get(promise.ordinal());
         if (entry.violationCount++ < MAX_DESCRIBED_VIOLATIONS) {
             entry.violations.add(description);
         }
@@ -35,7 +35,7 @@ final class Findings {
     CheckReport createReport() {
         List<PromiseReport> reports = new ArrayList<>();
         for (Promise promise : Promise.values()) {
-            Entry entry = entries.get(promise.getNumber() - 1);
+            Entry entry = entries.get(promise.ordinal());
             reports.add(new PromiseReport(promise, entry.evidence, entry.violationCount, entry.violations));
         }
         return new CheckReport(reports);

@@ -23,7 +23,8 @@ public final class History {
     final List<JobObservation> jobObservations = new ArrayList<>();
     final List<MovesObservation> movesObservations = new ArrayList<>();
     final List<SnapshotObservation> snapshots = new ArrayList<>();
-    MapObservation initialMap = new MapObservation(0, List.of());
+    final List<BackupObservation> backups = new ArrayList<>();
+MapObservation initialMap = new MapObservation(0, List.of());
     long liveSinceNs = Long.MAX_VALUE;
 
     private final OperationLog operations = new OperationLog();
@@ -71,7 +72,9 @@ public final class History {
         movesObservations.add(new MovesObservation(timeNs, moveIds));
     }
 
-    public synchronized void recordSnapshot(SnapshotObservation snapshot) {
+    public synchronized void recordBackup(BackupObservation backup) { backups.add(backup); }
+
+public synchronized void recordSnapshot(SnapshotObservation snapshot) {
         snapshots.add(snapshot);
     }
 

@@ -18,7 +18,8 @@ public final class HistoryChecker {
             new CommandCheck(commands, findings).checkCommands();
             new SnapshotCheck(history, replay, findings).checkSnapshots(windows);
             new KeyCheck(history, findings).checkKeys();
-            new LivenessCheck(history, commands, findings).checkLiveness();
+            BackupCheck.checkBackups(history, findings);
+new LivenessCheck(history, commands, findings).checkLiveness();
         }
         return findings.createReport();
     }

@@ -1,5 +1,6 @@
 package io.shardfence.checker;
 
+import java.util.Map;
 import static io.shardfence.checker.HistoryScript.HIGH;
 import static io.shardfence.checker.HistoryScript.LOW;
 import static io.shardfence.checker.HistoryScript.LOW_A;
@@ -38,6 +39,7 @@ class ControlHistoryTest {
         script.readJob("j", State.ABORTED);
         script.history.recordMap(new MapObservation(2, List.of(new OwnedRange(LOW, 0))));
         script.executeOperation(OperationType.FINAL_GET, 5, 1, OperationResult.OK);
+script.history.recordBackup(new BackupObservation(0, script.nowNs, Map.of(5, 1L)));
         script.assertBroken();
         assertThat(HistoryChecker.checkHistory(script.history).promises())
                 .noneMatch(report -> report.evidence().isEmpty());

@@ -54,7 +54,8 @@ enum Bounds {
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
-    THREE_RESTORERS(RESTORE, "mayAbandon = true"),
+    BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
+THREE_RESTORERS(RESTORE, "mayAbandon = true"),
 
     DEEP_THREE_MOVES(PROTOCOL_WITH_THREE_MOVES, "maxTerm = 3; maxDelayedDirectives = 0"),
     DEEP_THREE_TERMS(PROTOCOL, "maxTerm = 3"),

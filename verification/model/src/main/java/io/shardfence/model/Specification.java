@@ -13,7 +13,8 @@ enum Specification {
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     ROLLBACK("rollback.pml", "ACTIONS 4"),
-    RESTORE("restore.pml", "RESTORERS 3");
+    CUT("cut.pml", "ATTEMPTS 2"),
+RESTORE("restore.pml", "RESTORERS 3");
 
     /** The name of the LTL formula in explore.pml. */
     static final String LIVENESS_PROPERTY = "CommandsAreAnswered";

@@ -12,6 +12,7 @@ import io.shardfence.simulator.cluster.Violation;
 import io.shardfence.simulator.fault.FaultInjector;
 import io.shardfence.simulator.fault.NetworkFaults;
 import io.shardfence.simulator.invariant.ScrubInvariant;
+import io.shardfence.simulator.workload.BackupWorkload;
 import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.OperatorWorkload;
@@ -34,7 +35,10 @@ public final class SeededRun {
     /** In one seed of this many, the load reaches the limits of the queues. */
     private static final int OVERLOAD_SEED_INTERVAL = 32;
 
-    private static final long COPY_OUTAGE_MS = 12_000;
+    /** One seed of this many takes backups beside the ordinary workload. */
+static final int BACKUP_SEED_INTERVAL = 3;
+
+private static final long COPY_OUTAGE_MS = 12_000;
     private static final long LIVENESS_OPERATION_INTERVAL_MS = 100;
 
     private final long seed;
@@ -109,14 +113,16 @@ public final class SeededRun {
         if (seed % OVERLOAD_SEED_INTERVAL == OVERLOAD_SEED_INTERVAL - 1) {
             OverloadWorkload.scheduleBursts(cluster, simulation.getRecorder().getKeys());
         }
-        faults.start();
+        Runnable stopBackups = seed % BACKUP_SEED_INTERVAL == 0 ? new BackupWorkload(cluster, simulation.getRecorder())::stop : () -> {};
+faults.start();
         cluster.getScheduler().runFor(timeScale * Draws.drawLogUniform(random, 2_000, 20_000));
         if (Draws.drawChance(random, 0.04)) {
             runCopyOutage(networkFaults, operators);
         }
         faults.stop();
         operators.stop();
-        data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
+        stopBackups.run();
+data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
         new LivenessPhase(simulation, networkFaults).run(operators.getJobs(), data);
         simulation.checkHistory();
     }

@@ -1,5 +1,7 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.RowVersioning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +41,7 @@ public final class ScriptedShard {
     private final Environment env;
     private long sequence;
     public ShardState state;
+int rowVersion;
 
     public ScriptedShard(int shard) {
         this(shard, new FakeScheduler(shard));
@@ -91,7 +94,7 @@ public final class ScriptedShard {
         Directive directive = Directive.newBuilder()
                 .setTerm(term)
                 .setSequence(directiveSequence)
-                .setChunkCount(CHUNK_COUNT)
+                .setChunkCount(CHUNK_COUNT).setRowVersioning(RowVersioning.newBuilder().setVersion(rowVersion).setMarker(ByteString.copyFromUtf8("m".repeat(Limits.ROW_MARKER_BYTES))))
                 .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
                 .addAllCopies(List.of(copies))
                 .build();
@@ -111,7 +114,7 @@ public final class ScriptedShard {
                 Long.MAX_VALUE,
                 values::addAll);
         scheduler.waitUntil(() -> !values.isEmpty(), TIMEOUT_MS);
-        return values.get(0) == null ? null : ByteString.copyFrom(values.get(0)).toStringUtf8();
+        return values.get(0) == null ? null : state.getRowFormat().decodeValue(values.get(0)).toStringUtf8();
     }
 
     public Copy getCopy(long copyId) {

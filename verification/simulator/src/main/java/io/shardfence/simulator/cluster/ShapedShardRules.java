@@ -62,7 +62,9 @@ public class ShapedShardRules extends ShardRules {
         return hasSmallPages() ? 2 : super.getScrubPageCount();
     }
 
-    private boolean hasSmallPages() {
+    @Override public long getMinDeleteRecordBudgetBytes() { return hasSmallPages() ? shape.maxPageBytes() : super.getMinDeleteRecordBudgetBytes(); }
+
+private boolean hasSmallPages() {
         return shape.maxPageBytes() < super.getMaxPageBytes();
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.cluster;
 
+import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDisk;
@@ -224,4 +225,7 @@ public final class SimulatedNode {
             server.start();
         }
     }
+
+/** Applies to a running server, until it restarts. */
+public void setBackupWorkers(BackupWorkers workers) { if (server != null) { server.setBackupWorkers(workers); } }
 }
