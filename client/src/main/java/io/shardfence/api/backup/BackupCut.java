@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The rows that the shards' replicas have pinned for one backup. They keep them until this is closed, or its process dies. */
 public final class BackupCut implements AutoCloseable {
-    private static final Duration RETAIN_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration RETAIN_INTERVAL = Duration.ofSeconds(5);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
     /** Between attempts, writes run for this many times as long as they may have paused. */

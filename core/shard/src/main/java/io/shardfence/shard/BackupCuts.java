@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * write has followed the cut is read from the applied log. See journal/backup-cut.md.
  */
 final class BackupCuts {
-    static final long IDLE_TIMEOUT_MS = 600_000;
+    /** How long the cut of a killed command waits for the next one. */
+private static final long IDLE_TIMEOUT_MS = 600_000;
+/** A cut keeps deleted rows on the disk, and users' writes matter more than a resumption. */
+private static final long FULL_DISK_IDLE_TIMEOUT_MS = 30_000;
+
     private static final int MAX_BACKUP_COUNT = 4;
 
     private final ServerContext server;
@@ -126,7 +130,8 @@ final class BackupCuts {
     }
 
     void releaseIdle(long nowMs) {
-        while (!backups.isEmpty() && nowMs - backups.values().iterator().next().lastUseMs >= IDLE_TIMEOUT_MS) {
+long timeoutMs = server.store().isDiskNearlyFull() ? FULL_DISK_IDLE_TIMEOUT_MS : IDLE_TIMEOUT_MS;
+        while (!backups.isEmpty() && nowMs - backups.values().iterator().next().lastUseMs >= timeoutMs) {
             releaseBackup(backups.firstKey());
         }
     }

@@ -37,7 +37,7 @@ public final class RepositoryBackup {
     /** A repository that hangs, such as a dead NFS server, gives no error. */
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
 
-    private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(30);
+    
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(10);
 
     private final AdminClient admin;
@@ -207,7 +207,7 @@ public final class RepositoryBackup {
         }
         long previousByteCount = 0;
         long progressNs = System.nanoTime();
-        long noticeNs = progressNs;
+        ProgressNotices progressNotices = new ProgressNotices(notices);
         while (!uploads.isEmpty()) {
             long byteCount = pollUploads(pending.getManifest().getBackupId(), uploads, cut);
             long nowNs = System.nanoTime();
@@ -216,11 +216,8 @@ public final class RepositoryBackup {
             if (nowNs - progressNs > STALL_TIMEOUT.toNanos()) {
                 throw Failures.createRetryable("the uploads of " + uploads.size() + " shards made no progress for "
                         + STALL_TIMEOUT.toMinutes() + " minutes");
-            } else if (nowNs - noticeNs > NOTICE_INTERVAL.toNanos()) {
-                noticeNs = nowNs;
-                notices.accept(uploads.size() + " of " + pending.getCutsCount()
+            } progressNotices.reportIfDue(uploads.size() + " of " + pending.getCutsCount()
                         + " shards are still uploading, and have scanned " + (byteCount >> 20) + " MiB");
-            }
             Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
         }
     }

@@ -36,7 +36,8 @@ public final class ServerWorkers implements BackupWorkers {
     /** Each thread holds one file in memory. */
     private static final int MAX_FILE_BYTES = 32 << 20;
 
-    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+    private static final int ROWS_PER_REPORT = 4_096;
+private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterFile clusterFile;
     private final Executor logicExecutor;
@@ -84,7 +85,12 @@ public final class ServerWorkers implements BackupWorkers {
                 RowLoader.replaceRows(
                         client,
                         loader -> reader.readSlice(
-                                slice.getSliceIndex(), slice.getSlicesPerPart(), counter.countBefore(loader)));
+                                slice.getSliceIndex(), slice.getSlicesPerPart(), (key, value) -> {
+loader.acceptRow(key, value);
+counter.acceptRow(key, value);
+// Only bytes: a load starts over after a failure, so its rows are no lasting progress.
+if (counter.getRowCount() % ROWS_PER_REPORT == 0) { reporter.accept(WorkProgress.newBuilder().setByteCount(counter.getByteCount())); }
+}));
             }
             return WorkProgress.newBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
         });

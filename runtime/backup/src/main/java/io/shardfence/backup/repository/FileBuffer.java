@@ -47,7 +47,9 @@ final class FileBuffer {
                 .setOffset(contents.size())
                 .setHash(computeHash(bytes));
         ByteString blob = codec.encodeBlob(bytes, name, contents.size());
-        contents = contents.concat(blob);
+        // The blob's own checksum would not reveal damage during compression or encryption.
+if (computeHash(codec.decodeBlob(blob.toByteArray(), name, contents.size())) != reference.getHash()) { throw Repository.createDamage(name, "was damaged in memory before it was written"); }
+contents = contents.concat(blob);
         return reference.setLength(blob.size()).build();
     }
 }
