@@ -71,7 +71,8 @@ public final class RestoreCommand extends ChangeCommand {
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
         try (Repository repository = repositoryOptions.openRepository()) {
             BackupManifest manifest = repositoryOptions.readManifest(repository);
-            RepositoryRestore source = new RepositoryRestore(admin, repository, manifest, getTimeout(), this::printNotice);
+            RepositoryRestore source =
+                    new RepositoryRestore(admin, repository, manifest, getTimeout(), this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));
             Restore.Result result = restoreBackup(admin, source);
             return reportResult(

@@ -1,26 +1,29 @@
 package io.shardfence.cli.data;
 
+import static io.shardfence.cli.fixture.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardfence.cli.fixture.TestCluster.waitUntil;
-import io.shardfence.protocol.wire.Command;
-import org.apache.commons.io.file.PathUtils;
+
 /** A copy of a stopped process's directory stands in for an atomic snapshot of its volume. */
 @Timeout(600)
 class VolumeSnapshotTest {
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(layout -> layout.setShardCount(3).setChunkCount(48));
+    final TestCluster cluster =
+            new TestCluster(layout -> layout.setShardCount(3).setChunkCount(48));
 
     @TempDir
     Path volumes;
@@ -57,6 +60,8 @@ class VolumeSnapshotTest {
         Command.Builder unthrottle = Command.newBuilder().setId("unthrottle");
         unthrottle.getUpdateJobBuilder().setJob("job").setBytesPerSecond(0);
         cluster.getAdmin().executeCommand(unthrottle.build());
-        waitUntil("the reshard commits", () -> cluster.getAdmin().getJob("job").getState() == JobState.JOB_STATE_COMMITTED);
+        waitUntil(
+                "the reshard commits",
+                () -> cluster.getAdmin().getJob("job").getState() == JobState.JOB_STATE_COMMITTED);
     }
 }

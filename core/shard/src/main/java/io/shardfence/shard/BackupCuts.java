@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupCuts {
     /** How long the cut of a killed command waits for the next one. */
-private static final long IDLE_TIMEOUT_MS = 600_000;
-/** A cut keeps deleted rows on the disk, and users' writes matter more than a resumption. */
-private static final long FULL_DISK_IDLE_TIMEOUT_MS = 30_000;
+    private static final long IDLE_TIMEOUT_MS = 600_000;
+    /** A cut keeps deleted rows on the disk, and users' writes matter more than a resumption. */
+    private static final long FULL_DISK_IDLE_TIMEOUT_MS = 30_000;
 
     private static final int MAX_BACKUP_COUNT = 4;
 
@@ -130,7 +130,7 @@ private static final long FULL_DISK_IDLE_TIMEOUT_MS = 30_000;
     }
 
     void releaseIdle(long nowMs) {
-long timeoutMs = server.store().isDiskNearlyFull() ? FULL_DISK_IDLE_TIMEOUT_MS : IDLE_TIMEOUT_MS;
+        long timeoutMs = server.store().isDiskNearlyFull() ? FULL_DISK_IDLE_TIMEOUT_MS : IDLE_TIMEOUT_MS;
         while (!backups.isEmpty() && nowMs - backups.values().iterator().next().lastUseMs >= timeoutMs) {
             releaseBackup(backups.firstKey());
         }

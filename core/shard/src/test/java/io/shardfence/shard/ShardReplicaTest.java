@@ -1,13 +1,13 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.CutAction;
-import io.shardfence.protocol.wire.DataReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
@@ -79,33 +79,36 @@ class ShardReplicaTest {
     }
 
     @Test
-void cutPausesWritesOnlyUntilItsTimeoutAndIsThenNotConfirmed() {
-ShardQuery.Builder query = ShardQuery.newBuilder();
-query.getBackupBuilder().getTakeCutBuilder().setAttempt(1).setMaxPauseMs(200);
-long startMs = server.scheduler.getNowMs();
-shard.onQuery(ScriptedServer.PEER, query.build());
-replica.commitProposals(shard);
-long cutIndex = takeQueryReply().getBackup().getCut().getIndex();
-sendOperation(OperationKind.OPERATION_KIND_SET);
-server.scheduler.runFor(100);
-shard.onQuery(ScriptedServer.PEER, query.build());
-replica.commitProposals(shard);
-assertThat(takeQueryReply().getBackup().getCut().getIndex()).isEqualTo(cutIndex);
+    void cutPausesWritesOnlyUntilItsTimeoutAndIsThenNotConfirmed() {
+        ShardQuery.Builder query = ShardQuery.newBuilder();
+        query.getBackupBuilder().getTakeCutBuilder().setAttempt(1).setMaxPauseMs(200);
+        long startMs = server.scheduler.getNowMs();
+        shard.onQuery(ScriptedServer.PEER, query.build());
+        replica.commitProposals(shard);
+        long cutIndex = takeQueryReply().getBackup().getCut().getIndex();
+        sendOperation(OperationKind.OPERATION_KIND_SET);
+        server.scheduler.runFor(100);
+        shard.onQuery(ScriptedServer.PEER, query.build());
+        replica.commitProposals(shard);
+        assertThat(takeQueryReply().getBackup().getCut().getIndex()).isEqualTo(cutIndex);
 
-DataReply request = server.takeMessage(Envelope::hasDataReply).getDataReply();
-server.context.replies().getWriteGuard().confirmWrites(request.getUnconfirmedWritesList(), request.getLogicalTime());
-server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 1_000);
-assertThat(server.scheduler.getNowMs() - startMs).isBetween(200L, 250L);
-replica.commitProposals(shard);
-query.getBackupBuilder().setAction(CutAction.CUT_ACTION_CONFIRM).setCutIndex(cutIndex);
-shard.onQuery(ScriptedServer.PEER, query.build());
-completeRead(true);
-ShardQueryReply confirmation = takeQueryReply();
-assertThat(confirmation.getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
-assertThat(confirmation.getBackup().getUnchanged()).isFalse();
-}
+        DataReply request = server.takeMessage(Envelope::hasDataReply).getDataReply();
+        server.context
+                .replies()
+                .getWriteGuard()
+                .confirmWrites(request.getUnconfirmedWritesList(), request.getLogicalTime());
+        server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 1_000);
+        assertThat(server.scheduler.getNowMs() - startMs).isBetween(200L, 250L);
+        replica.commitProposals(shard);
+        query.getBackupBuilder().setAction(CutAction.CUT_ACTION_CONFIRM).setCutIndex(cutIndex);
+        shard.onQuery(ScriptedServer.PEER, query.build());
+        completeRead(true);
+        ShardQueryReply confirmation = takeQueryReply();
+        assertThat(confirmation.getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
+        assertThat(confirmation.getBackup().getUnchanged()).isFalse();
+    }
 
-@Test
+    @Test
     void scanEndsBeforeAFrozenChunk() {
         CopyDirective.Builder frozen = ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_FREEZE).toBuilder()
                 .setRanges(0, ChunkSpace.createRange(2, 3));

@@ -1,6 +1,7 @@
 package io.shardfence.checker;
 
 import java.util.List;
+
 /**
  * Checks that each backup is one instant. The writes of a key bound the time during which it can have had the backup's
  * value, or no row, and those intervals must intersect.
@@ -20,9 +21,11 @@ final class BackupCheck {
     }
 
     static void checkBackups(History history, Findings findings) {
-        List<BackupCheck> checks = history.backups.stream().map(BackupCheck::new).toList();
+        List<BackupCheck> checks =
+                history.backups.stream().map(BackupCheck::new).toList();
         if (!checks.isEmpty()) {
-            history.getOperations().forEachKey((key, operations) -> checks.forEach(check -> check.addKey(key, operations)));
+            history.getOperations()
+                    .forEachKey((key, operations) -> checks.forEach(check -> check.addKey(key, operations)));
             checks.forEach(check -> check.addFindings(findings));
         }
     }
@@ -30,29 +33,42 @@ final class BackupCheck {
     private void addKey(int key, List<Operation> operations) {
         Long value = backup.rows().get(key);
         // The write that left the backup's state is one of these. No row can also be the initial state.
-        List<Operation> sources = operations.stream().filter(operation -> operation.invokeNs() <= backup.completeNs()
-                && (value == null ? mayDeleteRow(operation) : operation.mayStoreValue() && operation.value() == value)).toList();
+        List<Operation> sources = operations.stream()
+                .filter(operation -> operation.invokeNs() <= backup.completeNs()
+                        && (value == null
+                                ? mayDeleteRow(operation)
+                                : operation.mayStoreValue() && operation.value() == value))
+                .toList();
         if (value != null && !sources.isEmpty()) {
             knownRowCount++;
-            if (sources.get(0).invokeNs() > earliest.timeNs()) { earliest = new Bound(sources.get(0).invokeNs(), "has " + sources.get(0) + " of key " + key); }
+            if (sources.get(0).invokeNs() > earliest.timeNs()) {
+                earliest = new Bound(sources.get(0).invokeNs(), "has " + sources.get(0) + " of key " + key);
+            }
         }
-        long sourceDeadlineNs = sources.stream().mapToLong(Operation::getDeadlineNs).max().orElse(Long.MIN_VALUE);
+        long sourceDeadlineNs =
+                sources.stream().mapToLong(Operation::getDeadlineNs).max().orElse(Long.MIN_VALUE);
         for (Operation operation : operations) {
-            if (operation.type().isWrite() && operation.result() == OperationResult.OK && operation.invokeNs() > sourceDeadlineNs && operation.completeNs() < latest.timeNs()) {
+            if (operation.type().isWrite()
+                    && operation.result() == OperationResult.OK
+                    && operation.invokeNs() > sourceDeadlineNs
+                    && operation.completeNs() < latest.timeNs()) {
                 latest = new Bound(operation.completeNs(), "lacks " + operation + " of key " + key);
             }
         }
     }
 
     private static boolean mayDeleteRow(Operation operation) {
-        return operation.type() == OperationType.DELETE && (operation.result() == OperationResult.OK || operation.result() == OperationResult.UNKNOWN);
+        return operation.type() == OperationType.DELETE
+                && (operation.result() == OperationResult.OK || operation.result() == OperationResult.UNKNOWN);
     }
 
     private void addFindings(Findings findings) {
         findings.addEvidence(Promise.BACKUP, "backups", 1);
         findings.addEvidence(Promise.BACKUP, "rows compared with the writes", knownRowCount);
         if (knownRowCount < backup.rows().size()) {
-            findings.addViolation(Promise.BACKUP, "the backup that began at " + backup.invokeNs() + " has a value that no client had written");
+            findings.addViolation(
+                    Promise.BACKUP,
+                    "the backup that began at " + backup.invokeNs() + " has a value that no client had written");
         } else if (earliest.timeNs() > latest.timeNs()) {
             findings.addViolation(Promise.BACKUP, "a backup " + earliest.cause() + ", but " + latest.cause());
         }

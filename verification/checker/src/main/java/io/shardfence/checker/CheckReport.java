@@ -10,7 +10,10 @@ public record CheckReport(List<PromiseReport> promises) {
     }
 
     public PromiseReport getReport(Promise promise) {
-        return promises.get(promise.ordinal());
+        return promises.stream()
+                .filter(report -> report.promise() == promise)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns the described violations, each prefixed with the number of its promise. */

@@ -1,10 +1,10 @@
 package io.shardfence.checker;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Collects evidence and violations while the checks run. */
 final class Findings {
@@ -16,17 +16,16 @@ final class Findings {
         long violationCount;
     }
 
-    private final List<Entry> entries =
-            Stream.generate(Entry::new).limit(Promise.values().length).toList();
+    private final Map<Promise, Entry> entries = new EnumMap<>(Promise.class);
 
     void addEvidence(Promise promise, String label, long count) {
         if (count > 0) {
-            entries.get(promise.ordinal()).evidence.merge(label, count, Long::sum);
+            getEntry(promise).evidence.merge(label, count, Long::sum);
         }
     }
 
     void addViolation(Promise promise, String description) {
-        Entry entry = entries.get(promise.ordinal());
+        Entry entry = getEntry(promise);
         if (entry.violationCount++ < MAX_DESCRIBED_VIOLATIONS) {
             entry.violations.add(description);
         }
@@ -35,9 +34,13 @@ final class Findings {
     CheckReport createReport() {
         List<PromiseReport> reports = new ArrayList<>();
         for (Promise promise : Promise.values()) {
-            Entry entry = entries.get(promise.ordinal());
+            Entry entry = getEntry(promise);
             reports.add(new PromiseReport(promise, entry.evidence, entry.violationCount, entry.violations));
         }
         return new CheckReport(reports);
+    }
+
+    private Entry getEntry(Promise promise) {
+        return entries.computeIfAbsent(promise, unused -> new Entry());
     }
 }

@@ -24,7 +24,7 @@ public final class History {
     final List<MovesObservation> movesObservations = new ArrayList<>();
     final List<SnapshotObservation> snapshots = new ArrayList<>();
     final List<BackupObservation> backups = new ArrayList<>();
-MapObservation initialMap = new MapObservation(0, List.of());
+    MapObservation initialMap = new MapObservation(0, List.of());
     long liveSinceNs = Long.MAX_VALUE;
 
     private final OperationLog operations = new OperationLog();
@@ -72,9 +72,11 @@ MapObservation initialMap = new MapObservation(0, List.of());
         movesObservations.add(new MovesObservation(timeNs, moveIds));
     }
 
-    public synchronized void recordBackup(BackupObservation backup) { backups.add(backup); }
+    public synchronized void recordBackup(BackupObservation backup) {
+        backups.add(backup);
+    }
 
-public synchronized void recordSnapshot(SnapshotObservation snapshot) {
+    public synchronized void recordSnapshot(SnapshotObservation snapshot) {
         snapshots.add(snapshot);
     }
 

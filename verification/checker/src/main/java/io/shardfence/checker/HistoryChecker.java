@@ -19,7 +19,7 @@ public final class HistoryChecker {
             new SnapshotCheck(history, replay, findings).checkSnapshots(windows);
             new KeyCheck(history, findings).checkKeys();
             BackupCheck.checkBackups(history, findings);
-new LivenessCheck(history, commands, findings).checkLiveness();
+            new LivenessCheck(history, commands, findings).checkLiveness();
         }
         return findings.createReport();
     }

@@ -10,8 +10,8 @@ public enum Promise {
     SNAPSHOT(6, "Snapshots of one stop claim every chunk once and hold every acknowledged write"),
     LINEARIZABILITY(7, "Reads and writes of one key are linearizable"),
     LIVENESS(8, "With reachable quorums, commands get definite outcomes and moves and jobs finish"),
-// Promise 9 says that the others hold under faults.
-BACKUP(10, "A backup is one instant of the cluster");
+    // Promise 9 says that the others hold under faults.
+    BACKUP(10, "A backup is one instant of the cluster");
 
     private final int number;
     private final String statement;

@@ -1,6 +1,5 @@
 package io.shardfence.checker;
 
-import java.util.Map;
 import static io.shardfence.checker.HistoryScript.HIGH;
 import static io.shardfence.checker.HistoryScript.LOW;
 import static io.shardfence.checker.HistoryScript.LOW_A;
@@ -14,6 +13,7 @@ import io.shardfence.checker.OperatorCommand.Kind;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +39,7 @@ class ControlHistoryTest {
         script.readJob("j", State.ABORTED);
         script.history.recordMap(new MapObservation(2, List.of(new OwnedRange(LOW, 0))));
         script.executeOperation(OperationType.FINAL_GET, 5, 1, OperationResult.OK);
-script.history.recordBackup(new BackupObservation(0, script.nowNs, Map.of(5, 1L)));
+        script.history.recordBackup(new BackupObservation(0, script.nowNs, Map.of(5, 1L)));
         script.assertBroken();
         assertThat(HistoryChecker.checkHistory(script.history).promises())
                 .noneMatch(report -> report.evidence().isEmpty());

@@ -55,7 +55,7 @@ enum Bounds {
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
-THREE_RESTORERS(RESTORE, "mayAbandon = true"),
+    THREE_RESTORERS(RESTORE, "mayAbandon = true"),
 
     DEEP_THREE_MOVES(PROTOCOL_WITH_THREE_MOVES, "maxTerm = 3; maxDelayedDirectives = 0"),
     DEEP_THREE_TERMS(PROTOCOL, "maxTerm = 3"),

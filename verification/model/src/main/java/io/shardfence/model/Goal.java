@@ -22,7 +22,7 @@ enum Goal {
     REPLAY_FINDS_ROWS(Bounds.REPLAYED_FILES, "ReplayFindsRows"),
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
-RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
+    RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
     // These two show that RollbackIsFenced needs each of its exceptions.
     ELECTION_HIDES_ROLLBACK(Bounds.LOST_ENTRIES, "ElectionHidesRollback"),

@@ -91,10 +91,10 @@ public enum Race implements KnownRace {
             Bounds.INTACT_LOG, "NoFalseRollback", "A deposed leader lists what it applied in a later term."),
 
     PAUSE_PROVES_CUT(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed without a check for later writes."),
-EARLY_CONFIRMATION(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A shard confirms its cut before all have cut."),
-DEPOSED_LEADER_CONFIRMS(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed from stale state."),
-UPLOAD_IGNORES_INDEX(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A replica uploads whichever cut it has."),
-LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
+    EARLY_CONFIRMATION(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A shard confirms its cut before all have cut."),
+    DEPOSED_LEADER_CONFIRMS(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed from stale state."),
+    UPLOAD_IGNORES_INDEX(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A replica uploads whichever cut it has."),
+    LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
     UNVERSIONED_BEGIN(
             Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A delayed begin resumes a restore that has ended.");

@@ -23,7 +23,7 @@ final class Workspace implements AutoCloseable {
             "races.pml",
             "recovery.pml",
             "cut.pml",
-"restore.pml",
+            "restore.pml",
             "rollback.pml",
             "shard.pml",
             "state.pml",

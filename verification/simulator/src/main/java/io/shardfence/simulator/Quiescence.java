@@ -70,7 +70,10 @@ public final class Quiescence {
             }
             rowCount += KeySpace.countRows(view.state());
         }
-        long storedCount = countStoredKeys(node) - node.getShardViews().stream().mapToLong(view -> view.state().countDeleteRecordsBlocking()).sum();
+        long storedCount = countStoredKeys(node)
+                - node.getShardViews().stream()
+                        .mapToLong(view -> view.state().countDeleteRecordsBlocking())
+                        .sum();
         return isChanging || storedCount == rowCount
                 ? Optional.empty()
                 : Optional.of("stores " + storedCount + " records with a user's key, but serves " + rowCount + " rows");

@@ -195,9 +195,17 @@ public enum Race implements KnownRace, RuleSet {
         }
     },
     PAUSE_PROVES_CUT("A cut is confirmed without a check for later writes.") {
-@Override public ShardRules createShardRules(ClusterShape shape) { return new ShapedShardRules(shape) {
-@Override public boolean isCutUnchanged(long cutIndex, long lastWriteIndex) { return true; } }; } },
-OLD_DISK_VOTES("A replica votes without recovering first.") {
+        @Override
+        public ShardRules createShardRules(ClusterShape shape) {
+            return new ShapedShardRules(shape) {
+                @Override
+                public boolean isCutUnchanged(long cutIndex, long lastWriteIndex) {
+                    return true;
+                }
+            };
+        }
+    },
+    OLD_DISK_VOTES("A replica votes without recovering first.") {
         @Override
         public RecoveryRules createRecoveryRules() {
             return new RecoveryRules() {

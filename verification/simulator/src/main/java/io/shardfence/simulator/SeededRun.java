@@ -36,9 +36,9 @@ public final class SeededRun {
     private static final int OVERLOAD_SEED_INTERVAL = 32;
 
     /** One seed of this many takes backups beside the ordinary workload. */
-static final int BACKUP_SEED_INTERVAL = 3;
+    static final int BACKUP_SEED_INTERVAL = 3;
 
-private static final long COPY_OUTAGE_MS = 12_000;
+    private static final long COPY_OUTAGE_MS = 12_000;
     private static final long LIVENESS_OPERATION_INTERVAL_MS = 100;
 
     private final long seed;
@@ -113,8 +113,10 @@ private static final long COPY_OUTAGE_MS = 12_000;
         if (seed % OVERLOAD_SEED_INTERVAL == OVERLOAD_SEED_INTERVAL - 1) {
             OverloadWorkload.scheduleBursts(cluster, simulation.getRecorder().getKeys());
         }
-        Runnable stopBackups = seed % BACKUP_SEED_INTERVAL == 0 ? new BackupWorkload(cluster, simulation.getRecorder())::stop : () -> {};
-faults.start();
+        Runnable stopBackups = seed % BACKUP_SEED_INTERVAL == 0
+                ? new BackupWorkload(cluster, simulation.getRecorder())::stop
+                : () -> {};
+        faults.start();
         cluster.getScheduler().runFor(timeScale * Draws.drawLogUniform(random, 2_000, 20_000));
         if (Draws.drawChance(random, 0.04)) {
             runCopyOutage(networkFaults, operators);
@@ -122,7 +124,7 @@ faults.start();
         faults.stop();
         operators.stop();
         stopBackups.run();
-data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
+        data.setMeanIntervalMs(LIVENESS_OPERATION_INTERVAL_MS);
         new LivenessPhase(simulation, networkFaults).run(operators.getJobs(), data);
         simulation.checkHistory();
     }

@@ -207,15 +207,19 @@ public final class ShardState {
     }
 
     /** Counts the stored delete records of the row versions that are retained, waiting for the disk. For verification. */
-public long countDeleteRecordsBlocking() {
-long[] count = {0};
-for (KeyRange range : DeleteRecords.listRanges(deleteRecords.listVersions(), List.of(ChunkSpace.createRange(0, space.chunkCount())), space, new byte[0])) {
-store.scan(range.start(), range.end(), (key, value) -> ++count[0] > 0);
-}
-return count[0];
-}
+    public long countDeleteRecordsBlocking() {
+        long[] count = {0};
+        for (KeyRange range : DeleteRecords.listRanges(
+                deleteRecords.listVersions(),
+                List.of(ChunkSpace.createRange(0, space.chunkCount())),
+                space,
+                new byte[0])) {
+            store.scan(range.start(), range.end(), (key, value) -> ++count[0] > 0);
+        }
+        return count[0];
+    }
 
-public RowSnapshot openSnapshot(List<Extent> extents) {
+    public RowSnapshot openSnapshot(List<Extent> extents) {
         return new RowSnapshot(store, space, extents);
     }
 

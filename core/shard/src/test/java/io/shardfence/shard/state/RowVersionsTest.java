@@ -1,12 +1,14 @@
 package io.shardfence.shard.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RowVersionsTest {
     private final ScriptedShard donor = new ScriptedShard(0);
     private final ScriptedShard recipient = new ScriptedShard(1);
@@ -46,7 +48,9 @@ class RowVersionsTest {
     @Test
     void recordsBeyondTheBudgetAreDroppedAndTheRecipientKnows() {
         setRowVersion(1);
-        for (int index = 0; index <= ShardRules.DEFAULT.getMinDeleteRecordBudgetBytes() / 1_000; index++) { writeAndDelete("k".repeat(1_000) + index); }
+        for (int index = 0; index <= ShardRules.DEFAULT.getMinDeleteRecordBudgetBytes() / 1_000; index++) {
+            writeAndDelete("k".repeat(1_000) + index);
+        }
         assertNoStoredRecords();
 
         donor.restoreFromCheckpoint();
@@ -64,15 +68,22 @@ class RowVersionsTest {
     }
 
     private void setRowVersion(int version) {
-        for (ScriptedShard shard : List.of(donor, recipient)) { shard.rowVersion = version; shard.applyDirective(); }
+        for (ScriptedShard shard : List.of(donor, recipient)) {
+            shard.rowVersion = version;
+            shard.applyDirective();
+        }
     }
 
     private void writeAndDelete(String key) {
         donor.writeRow(ScriptedShard.createWrite(++sequence, key, "value"));
-        assertThat(donor.writeRow(ScriptedShard.createWrite(++sequence, key, "").setKind(OperationKind.OPERATION_KIND_DELETE))).isEqualTo(ResultCode.RESULT_CODE_OK);
+        assertThat(donor.writeRow(
+                        ScriptedShard.createWrite(++sequence, key, "").setKind(OperationKind.OPERATION_KIND_DELETE)))
+                .isEqualTo(ResultCode.RESULT_CODE_OK);
     }
 
     private static boolean hasChangesFrom(ScriptedShard shard, int version) {
-        try (PinnedRows rows = new PinnedRows(shard.state)) { return rows.hasChangesFrom(version); }
+        try (PinnedRows rows = new PinnedRows(shard.state)) {
+            return rows.hasChangesFrom(version);
+        }
     }
 }

@@ -1,7 +1,5 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.wire.RowVersioning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +7,7 @@ import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.ChunkRange;
@@ -23,6 +22,7 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class ScriptedShard {
     private final Environment env;
     private long sequence;
     public ShardState state;
-int rowVersion;
+    int rowVersion;
 
     public ScriptedShard(int shard) {
         this(shard, new FakeScheduler(shard));
@@ -94,7 +94,10 @@ int rowVersion;
         Directive directive = Directive.newBuilder()
                 .setTerm(term)
                 .setSequence(directiveSequence)
-                .setChunkCount(CHUNK_COUNT).setRowVersioning(RowVersioning.newBuilder().setVersion(rowVersion).setMarker(ByteString.copyFromUtf8("m".repeat(Limits.ROW_MARKER_BYTES))))
+                .setChunkCount(CHUNK_COUNT)
+                .setRowVersioning(RowVersioning.newBuilder()
+                        .setVersion(rowVersion)
+                        .setMarker(ByteString.copyFromUtf8("m".repeat(Limits.ROW_MARKER_BYTES))))
                 .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
                 .addAllCopies(List.of(copies))
                 .build();
@@ -114,7 +117,9 @@ int rowVersion;
                 Long.MAX_VALUE,
                 values::addAll);
         scheduler.waitUntil(() -> !values.isEmpty(), TIMEOUT_MS);
-        return values.get(0) == null ? null : state.getRowFormat().decodeValue(values.get(0)).toStringUtf8();
+        return values.get(0) == null
+                ? null
+                : state.getRowFormat().decodeValue(values.get(0)).toStringUtf8();
     }
 
     public Copy getCopy(long copyId) {

@@ -37,7 +37,6 @@ public final class RepositoryBackup {
     /** A repository that hangs, such as a dead NFS server, gives no error. */
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
 
-    
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(10);
 
     private final AdminClient admin;
@@ -216,8 +215,9 @@ public final class RepositoryBackup {
             if (nowNs - progressNs > STALL_TIMEOUT.toNanos()) {
                 throw Failures.createRetryable("the uploads of " + uploads.size() + " shards made no progress for "
                         + STALL_TIMEOUT.toMinutes() + " minutes");
-            } progressNotices.reportIfDue(uploads.size() + " of " + pending.getCutsCount()
-                        + " shards are still uploading, and have scanned " + (byteCount >> 20) + " MiB");
+            }
+            progressNotices.reportIfDue(uploads.size() + " of " + pending.getCutsCount()
+                    + " shards are still uploading, and have scanned " + (byteCount >> 20) + " MiB");
             Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
         }
     }

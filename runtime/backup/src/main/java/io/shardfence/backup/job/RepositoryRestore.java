@@ -1,6 +1,5 @@
 package io.shardfence.backup.job;
 
-import java.util.function.Consumer;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RestoreSource;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A backup in a repository, of which every live server loads a share. */
@@ -36,17 +36,22 @@ public final class RepositoryRestore implements RestoreSource {
     private final BackupManifest manifest;
     private final BackupReader reader;
     private final Duration timeout;
-private final ProgressNotices notices;
+    private final ProgressNotices notices;
     private final RowCounter counter = new RowCounter();
 
     /** Throws unless all files of the backup exist, so that the cluster is not fenced in vain. */
-    public RepositoryRestore(AdminClient admin, Repository repository, BackupManifest manifest, Duration timeout, Consumer<String> notices)
+    public RepositoryRestore(
+            AdminClient admin,
+            Repository repository,
+            BackupManifest manifest,
+            Duration timeout,
+            Consumer<String> notices)
             throws IOException, InterruptedException {
         this.admin = admin;
         this.repository = repository;
         this.manifest = manifest;
         this.timeout = timeout;
-this.notices = new ProgressNotices(notices);
+        this.notices = new ProgressNotices(notices);
         FileCheck.checkLayers(repository, manifest.getLayersList());
         reader = new BackupReader(repository, manifest);
     }
@@ -105,8 +110,15 @@ this.notices = new ProgressNotices(notices);
                 }
             }
             loadsBySlot.values().removeIf(this::pollLoad);
-            notices.reportIfDue(startedCount - loadsBySlot.size() + " of " + sliceCount + " slices are loaded, and the servers have read " + ((counter.getByteCount() + loadsBySlot.values().stream().mapToLong(load -> load.poll().getByteCount()).sum()) >> 20) + " MiB");
-Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
+            notices.reportIfDue(startedCount - loadsBySlot.size() + " of " + sliceCount
+                    + " slices are loaded, and the servers have read "
+                    + ((counter.getByteCount()
+                                    + loadsBySlot.values().stream()
+                                            .mapToLong(load -> load.poll().getByteCount())
+                                            .sum())
+                            >> 20)
+                    + " MiB");
+            Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
         }
     }
 

@@ -37,7 +37,7 @@ public final class ServerWorkers implements BackupWorkers {
     private static final int MAX_FILE_BYTES = 32 << 20;
 
     private static final int ROWS_PER_REPORT = 4_096;
-private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterFile clusterFile;
     private final Executor logicExecutor;
@@ -84,13 +84,14 @@ private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
                     ShardfenceClient.connectForRestore(clusterFile, WRITE_TIMEOUT, slice.getRestoreToken())) {
                 RowLoader.replaceRows(
                         client,
-                        loader -> reader.readSlice(
-                                slice.getSliceIndex(), slice.getSlicesPerPart(), (key, value) -> {
-loader.acceptRow(key, value);
-counter.acceptRow(key, value);
-// Only bytes: a load starts over after a failure, so its rows are no lasting progress.
-if (counter.getRowCount() % ROWS_PER_REPORT == 0) { reporter.accept(WorkProgress.newBuilder().setByteCount(counter.getByteCount())); }
-}));
+                        loader -> reader.readSlice(slice.getSliceIndex(), slice.getSlicesPerPart(), (key, value) -> {
+                            loader.acceptRow(key, value);
+                            counter.acceptRow(key, value);
+                            // Only bytes: a load starts over after a failure, so its rows are no lasting progress.
+                            if (counter.getRowCount() % ROWS_PER_REPORT == 0) {
+                                reporter.accept(WorkProgress.newBuilder().setByteCount(counter.getByteCount()));
+                            }
+                        }));
             }
             return WorkProgress.newBuilder().setRowCount(counter.getRowCount()).setByteCount(counter.getByteCount());
         });

@@ -48,8 +48,10 @@ final class FileBuffer {
                 .setHash(computeHash(bytes));
         ByteString blob = codec.encodeBlob(bytes, name, contents.size());
         // The blob's own checksum would not reveal damage during compression or encryption.
-if (computeHash(codec.decodeBlob(blob.toByteArray(), name, contents.size())) != reference.getHash()) { throw Repository.createDamage(name, "was damaged in memory before it was written"); }
-contents = contents.concat(blob);
+        if (computeHash(codec.decodeBlob(blob.toByteArray(), name, contents.size())) != reference.getHash()) {
+            throw Repository.createDamage(name, "was damaged in memory before it was written");
+        }
+        contents = contents.concat(blob);
         return reference.setLength(blob.size()).build();
     }
 }

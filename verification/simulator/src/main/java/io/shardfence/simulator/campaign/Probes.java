@@ -8,9 +8,9 @@ import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.simulator.cluster.Trigger;
 import io.shardfence.simulator.fault.FaultKind;
 import io.shardfence.simulator.invariant.MembershipInvariant;
+import io.shardfence.simulator.workload.BackupWorkload;
 import io.shardfence.simulator.workload.OperatorAction;
 import io.shardfence.simulator.workload.ResendingClient;
-import io.shardfence.simulator.workload.BackupWorkload;
 import io.shardfence.simulator.workload.RestoreProbe;
 import io.shardfence.transfer.TransferProbe;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class Probes {
                         FaultKind.values(),
                         OperatorAction.values(),
                         RestoreProbe.values(),
-BackupWorkload.Probe.values(),
+                        BackupWorkload.Probe.values(),
                         Trigger.values(),
                         ResendingClient.Probe.values(),
                         MembershipInvariant.Probe.values())

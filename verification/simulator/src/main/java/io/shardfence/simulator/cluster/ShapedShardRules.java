@@ -62,9 +62,12 @@ public class ShapedShardRules extends ShardRules {
         return hasSmallPages() ? 2 : super.getScrubPageCount();
     }
 
-    @Override public long getMinDeleteRecordBudgetBytes() { return hasSmallPages() ? shape.maxPageBytes() : super.getMinDeleteRecordBudgetBytes(); }
+    @Override
+    public long getMinDeleteRecordBudgetBytes() {
+        return hasSmallPages() ? shape.maxPageBytes() : super.getMinDeleteRecordBudgetBytes();
+    }
 
-private boolean hasSmallPages() {
+    private boolean hasSmallPages() {
         return shape.maxPageBytes() < super.getMaxPageBytes();
     }
 }

@@ -1,6 +1,5 @@
 package io.shardfence.simulator.cluster;
 
-import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
 import io.shardfence.fakes.FakeDisk;
@@ -11,6 +10,7 @@ import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -226,6 +226,10 @@ public final class SimulatedNode {
         }
     }
 
-/** Applies to a running server, until it restarts. */
-public void setBackupWorkers(BackupWorkers workers) { if (server != null) { server.setBackupWorkers(workers); } }
+    /** Applies to a running server, until it restarts. */
+    public void setBackupWorkers(BackupWorkers workers) {
+        if (server != null) {
+            server.setBackupWorkers(workers);
+        }
+    }
 }

@@ -1,8 +1,10 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.checker.BackupObservation;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -13,17 +15,14 @@ import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
 import io.shardfence.routing.SnapshotSink;
+import io.shardfence.simulator.cluster.Draws;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.Violation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import io.shardfence.checker.BackupObservation;
-import io.shardfence.simulator.cluster.SimulatedCluster;
-import io.shardfence.simulator.cluster.SimulatedNode;
-import io.shardfence.simulator.cluster.Draws;
-import io.shardfence.simulator.cluster.Violation;
-import io.shardfence.protocol.wire.Command;
 
 /**
  * Takes one incremental backup after another, and records each for the checker. Each must also equal a full download
@@ -34,7 +33,13 @@ public final class BackupWorkload {
     private static final long POLL_INTERVAL_MS = 20;
 
     /** The steps that a campaign must reach. */
-    public enum Probe { CUT_FOLLOWED_BY_WRITE, INCREMENTAL_BACKUP, DELETE_BACKED_UP, DELETE_RECORDS_DROPPED, FOLLOWER_UPLOADED }
+    public enum Probe {
+        CUT_FOLLOWED_BY_WRITE,
+        INCREMENTAL_BACKUP,
+        DELETE_BACKED_UP,
+        DELETE_RECORDS_DROPPED,
+        FOLLOWER_UPLOADED
+    }
 
     private final SimulatedCluster cluster;
     private final Recorder recorder;
@@ -54,10 +59,14 @@ public final class BackupWorkload {
     }
 
     /** Begins no further backup. */
-    public void stop() { stopped = true; }
+    public void stop() {
+        stopped = true;
+    }
 
     private void scheduleBackup() {
-        if (!stopped) { cluster.getScheduler().schedule(Draws.drawLogUniform(random, 20, 2_000), () -> new Run().beginBackup()); }
+        if (!stopped) {
+            cluster.getScheduler().schedule(Draws.drawLogUniform(random, 20, 2_000), () -> new Run().beginBackup());
+        }
     }
 
     private final class Run {
@@ -72,9 +81,15 @@ public final class BackupWorkload {
         void beginBackup() {
             Command.Builder begin = Command.newBuilder().setId(id);
             begin.getRecordBackupBuilder().setBackup(id).setEvent(BackupEvent.BACKUP_EVENT_BEGIN);
-            TakeCut request = TakeCut.newBuilder().setBackupId(id).setAttempt(1).setMaxPauseMs(Draws.pickInt(random, 0, 200, 200)).build();
+            TakeCut request = TakeCut.newBuilder()
+                    .setBackupId(id)
+                    .setAttempt(1)
+                    .setMaxPauseMs(Draws.pickInt(random, 0, 200, 200))
+                    .build();
             // After a timeout the shards cut at different row versions, which must be harmless.
-            client.sendAdminRequest(AdminRequest.newBuilder().setCommand(begin).build(), Draws.pickInt(random, 5, 2_000),
+            client.sendAdminRequest(
+                    AdminRequest.newBuilder().setCommand(begin).build(),
+                    Draws.pickInt(random, 5, 2_000),
                     reply -> client.takeCut(request, cluster.getTopology().getShardsCount(), TIMEOUT_MS, this::onCut));
         }
 
@@ -92,17 +107,23 @@ public final class BackupWorkload {
         }
 
         private boolean claimsEveryChunkOnce() {
-            return IntStream.range(0, cluster.getShape().chunkCount()).allMatch(chunk -> cuts.stream().filter(cut -> claimsChunk(cut, chunk)).count() == 1);
+            return IntStream.range(0, cluster.getShape().chunkCount())
+                    .allMatch(chunk ->
+                            cuts.stream().filter(cut -> claimsChunk(cut, chunk)).count() == 1);
         }
 
         private void pollUpload(ShardCut cut, int node) {
             cluster.getAllNodes().forEach(each -> each.setBackupWorkers(uploads));
-            BackupQuery query = createQuery(cut).setUpload(UploadCut.newBuilder().setBaseRowVersion(baseRowVersion)).build();
+            BackupQuery query = createQuery(cut)
+                    .setUpload(UploadCut.newBuilder().setBaseRowVersion(baseRowVersion))
+                    .build();
             client.sendBackupQuery(node, cut.getShard(), query, TIMEOUT_MS, result -> {
                 if (!result.isOk()) {
                     finishShard(false);
                 } else if (result.reply().getBackup().getProgress().getComplete()) {
-                    if (node != cut.getNodes(0)) { cluster.hitProbe(Probe.FOLLOWER_UPLOADED); }
+                    if (node != cut.getNodes(0)) {
+                        cluster.hitProbe(Probe.FOLLOWER_UPLOADED);
+                    }
                     compareWithDownload(cut, mergePart(cut));
                 } else {
                     cluster.getScheduler().schedule(POLL_INTERVAL_MS, () -> pollUpload(cut, node));
@@ -114,15 +135,20 @@ public final class BackupWorkload {
             MemoryUploads.Part part = uploads.getPart(id, cut.getShard());
             Map<Integer, Long> merged = new TreeMap<>(part.incremental() ? baseRows : Map.of());
             merged.keySet().removeIf(key -> !claimsChunk(cut, recorder.getKeys().getChunk(key)));
-            if (merged.keySet().removeAll(part.deletedKeys())) { cluster.hitProbe(Probe.DELETE_BACKED_UP); }
-            if (baseRowVersion > 0) { cluster.hitProbe(part.incremental() ? Probe.INCREMENTAL_BACKUP : Probe.DELETE_RECORDS_DROPPED); }
+            if (merged.keySet().removeAll(part.deletedKeys())) {
+                cluster.hitProbe(Probe.DELETE_BACKED_UP);
+            }
+            if (baseRowVersion > 0) {
+                cluster.hitProbe(part.incremental() ? Probe.INCREMENTAL_BACKUP : Probe.DELETE_RECORDS_DROPPED);
+            }
             merged.putAll(part.rows());
             rows.putAll(merged);
             return merged;
         }
 
         private void compareWithDownload(ShardCut cut, Map<Integer, Long> merged) {
-            SnapshotSink.Header header = new SnapshotSink.Header("", cut.getShard(), cuts.size(), 0, List.of(id), 0, 0, cut.getChunksList());
+            SnapshotSink.Header header =
+                    new SnapshotSink.Header("", cut.getShard(), cuts.size(), 0, List.of(id), 0, 0, cut.getChunksList());
             Map<Integer, Long> downloaded = new TreeMap<>();
             client.streamCut(cut.getNodes(0), createQuery(cut).build(), header, TIMEOUT_MS, new SnapshotSink() {
                 @Override
@@ -136,35 +162,50 @@ public final class BackupWorkload {
 
                 @Override
                 public void onComplete() {
-                    if (!merged.equals(downloaded)) { throw new Violation("ExactIncrement", id + " has " + merged + " for shard " + cut.getShard() + ", whose cut has " + downloaded); }
+                    if (!merged.equals(downloaded)) {
+                        throw new Violation(
+                                "ExactIncrement",
+                                id + " has " + merged + " for shard " + cut.getShard() + ", whose cut has "
+                                        + downloaded);
+                    }
                     finishShard(true);
                 }
 
                 @Override
-                public void onFailure(Outcome outcome) { finishShard(true); }
+                public void onFailure(Outcome outcome) {
+                    finishShard(true);
+                }
             });
         }
 
         private void finishShard(boolean uploaded) {
             failed |= !uploaded;
-            if (--pendingCount > 0) { return; }
+            if (--pendingCount > 0) {
+                return;
+            }
             if (!failed) {
                 recorder.getHistory().recordBackup(new BackupObservation(invokeNs, completeNs, rows));
                 baseRows = rows;
-                baseRowVersion = cuts.stream().mapToInt(ShardCut::getRowVersion).min().orElseThrow();
+                baseRowVersion =
+                        cuts.stream().mapToInt(ShardCut::getRowVersion).min().orElseThrow();
             }
             endRun();
         }
 
         private void endRun() {
             for (ShardCut cut : cuts) {
-                BackupQuery release = createQuery(cut).setAction(CutAction.CUT_ACTION_RELEASE).build();
-                cut.getNodesList().forEach(node -> client.sendBackupQuery(node, cut.getShard(), release, TIMEOUT_MS, result -> {}));
+                BackupQuery release =
+                        createQuery(cut).setAction(CutAction.CUT_ACTION_RELEASE).build();
+                cut.getNodesList()
+                        .forEach(node ->
+                                client.sendBackupQuery(node, cut.getShard(), release, TIMEOUT_MS, result -> {}));
             }
             scheduleBackup();
         }
 
-        private BackupQuery.Builder createQuery(ShardCut cut) { return BackupQuery.newBuilder().setBackupId(id).setCutIndex(cut.getIndex()); }
+        private BackupQuery.Builder createQuery(ShardCut cut) {
+            return BackupQuery.newBuilder().setBackupId(id).setCutIndex(cut.getIndex());
+        }
     }
 
     private static boolean claimsChunk(ShardCut cut, int chunk) {

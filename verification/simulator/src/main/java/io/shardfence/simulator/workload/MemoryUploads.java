@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+
 /** Stands in for a backup repository: it keeps what the servers upload. Restores are simulated by their own workload. */
 final class MemoryUploads implements BackupWorkers {
     private final Map<String, Part> parts = new TreeMap<>();
@@ -24,11 +25,17 @@ final class MemoryUploads implements BackupWorkers {
         page.forEach(row -> rows.put(KeySpace.decodeKey(row.getKey()), KeySpace.decodeValue(row.getValue())));
     }
 
-    Part getPart(String backupId, int shard) { return Objects.requireNonNull(parts.get(backupId + "/" + shard)); }
+    Part getPart(String backupId, int shard) {
+        return Objects.requireNonNull(parts.get(backupId + "/" + shard));
+    }
 
     /** A cut that is closed delivers no more pages, so there is nothing to cancel. */
     @Override
-    public Scheduler.Cancellable startUpload(String backupId, RepositoryAccess repository, BackupWorkers.CutSource source, Consumer<WorkProgress> listener) {
+    public Scheduler.Cancellable startUpload(
+            String backupId,
+            RepositoryAccess repository,
+            BackupWorkers.CutSource source,
+            Consumer<WorkProgress> listener) {
         Part part = new Part(source.incremental(), new TreeMap<>(), new TreeSet<>());
         readPages(source, part, 0, RowCursor.getDefaultInstance(), () -> {
             parts.put(backupId + "/" + source.cut().getShard(), part);
@@ -43,9 +50,14 @@ final class MemoryUploads implements BackupWorkers {
     }
 
     /** Run 0 is the rows, and the others are the delete versions. */
-    private static void readPages(BackupWorkers.CutSource source, Part part, int run, RowCursor from, Runnable onComplete) {
+    private static void readPages(
+            BackupWorkers.CutSource source, Part part, int run, RowCursor from, Runnable onComplete) {
         source.reader().readPage(run == 0 ? 0 : source.deleteVersions().get(run - 1), from, page -> {
-            if (run == 0) { addRows(page.rows().get(), part.rows()); } else { page.rows().get().forEach(row -> part.deletedKeys().add(KeySpace.decodeKey(row.getKey()))); }
+            if (run == 0) {
+                addRows(page.rows().get(), part.rows());
+            } else {
+                page.rows().get().forEach(row -> part.deletedKeys().add(KeySpace.decodeKey(row.getKey())));
+            }
             RowCursor next = page.next();
             if (next != null) {
                 readPages(source, part, run, next, onComplete);

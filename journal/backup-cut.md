@@ -1,0 +1,46 @@
+# A backup's cut
+
+## Problem
+
+The hold lasted for the whole copy (64 s for 9 GiB), each shard was cut at another moment, and a snapshot lived on one replica only.
+
+## Making the cuts one instant
+
+| Option | Why not |
+|---|---|
+| A replicated freeze of every shard, ended by the coordinator | Only a message may end it, so a dead shard or coordinator extends the pause without bound. |
+| A pause with a lease, trusted if the command's own clock says that it was fast enough | A failover ends the pause early, and no other promise depends on clocks. |
+| Timestamps on every write, and reading at a time | Clients talk through many routers, so it needs bounded clock error or a commit wait. |
+| **Pause, then validate** | Chosen. |
+
+Each leader pauses in memory and logs a cut. After all have answered, each is asked, by a linearizable read, whether any write followed the cut. If none
+did anywhere, all cuts were current at the moment between the rounds. The pause only makes that likely, so it may end by a timer, and an idle shard needs none.
+
+The cut is a log entry so that all replicas pin the same state, and a follower can continue an upload. It is named by its index, because a repeated
+request can put it into the log twice and a restarted replica may pin the second. A replica pins only for a backup that it was told of since its
+start: during a replay, ingested files can be ahead of the log.
+
+`cut.pml` has a race for each rule. Each breaks `BackupIsOneInstant` within 150,000 to 325,000 states. In the simulator, trusting the pause is caught
+by the history checker at seed 18. The simulator takes its backups without a hold, and they are right: given a check that the cuts claim each chunk
+once, the hold is only for liveness.
+
+## Figures
+
+All on one busy machine (load average near 50 on 32 cores), with data in memory. They show that it works, and are not benchmarks.
+
+| Cluster | Hold | Longest write |
+|---|---|---|
+| 4 shards, 960 MiB, one writer | 65 to 166 ms | 17 to 37 ms |
+| 400 shards on 8 servers, 1.8 million tiny chunks, 2,000 writes a second | 406, 441, 465 ms | 73, 89, 103 ms |
+
+## A killed backup's hold
+
+The hold has `release_after_ms`, after which the coordinator's leader logs an ordinary `start`. Promise 1 is untouched, and a wrong clock is harmless:
+the backup's own `start --stop-id` then fails, and so does the backup. An alert alone would have left the balancer stopped until someone woke up.
+
+## Snapshots of many shards (A30)
+
+Each stream read the full status twice. Streams of one client now share their reads, one in flight at a time, and ask for a brief status whose cost does
+not depend on the cluster. A read that is already in flight cannot be shared, because it must begin after the caller's cut.
+
+1,000 empty shards in parallel with a step-down, twice each: 0.3.0 took 53.6 and 54.3 s and streams failed; this version took 0.94 and 0.76 s.
