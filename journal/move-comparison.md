@@ -41,3 +41,9 @@ unsynced Kvrocks and Valkey 88 MiB/s each, synced Kvrocks 75, synced Valkey 7 to
   That call now follows the timing, since no other store's cleanup is timed.
 - With `appendfsync always` Valkey imported at a tenth of its unsynced rate. So both slot stores also run unsynced, which is their best case and a weaker guarantee.
 - Synced Kvrocks loaded 2,000 rows a second through pipelines, so its keys have tags and are loaded with `MSET`.
+
+## Three runs of each peer
+
+The same kind of machine, running nothing else, with the stores in turn. [Benchmarks](../docs/benchmarks.md#moves-compared-with-other-stores) has the rates and latencies. No run found a wrong row.
+Each run had a timeout, which the third run of unsynced Kvrocks (100 s) and all three of Cassandra with 1 GiB (150 s) exceeded; in which step was not recorded.
+The host withheld 220 to 350 CPU-seconds from each round of Kvrocks and Cassandra, and under 3 from the others. MongoDB 8.3 was left out, because conda-forge has only a debug build.
