@@ -29,9 +29,9 @@ final class CopySender {
     /** The backlog with which a copy may be frozen, in pages. */
     private static final int MAX_BACKLOG_PAGES = 2;
 
-    private static final int MIN_THROTTLED_BATCH_BYTES = 4 << 10;
+    private static final int MIN_BATCH_BYTES = 4 << 10;
     private static final int MIN_TABLE_BYTES = 1 << 20;
-    private static final int TABLES_PER_DISK = 512;
+    private static final int BATCHES_PER_DISK = 512;
     private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
     private final ServerContext server;
@@ -356,21 +356,23 @@ final class CopySender {
 
     /** A throttled copy sends at most half a second's worth at once. */
     private int getMaxBatchBytes(boolean needsTable) {
-        int maxBytes = needsTable ? getMaxTableBytes() : server.rules().getMaxPageBytes();
+        int maxBytes = needsTable
+                ? limitToDiskShare(MIN_TABLE_BYTES, server.rules().getMaxTableBytes())
+                : limitToDiskShare(MIN_BATCH_BYTES, server.rules().getMaxPageBytes());
         if (copy.isFrozen()) {
             return maxBytes;
         }
         long bytesPerSecond = copy.getDirective().getBytesPerSecond();
         if (bytesPerSecond > 0) {
-            maxBytes = (int) Math.min(maxBytes, Math.max(MIN_THROTTLED_BATCH_BYTES, bytesPerSecond / 2));
+            maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, bytesPerSecond / 2));
         }
         return needsTable ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
     }
 
-    /** The files in progress must fit into the reserve of a full disk. */
-    private int getMaxTableBytes() {
-        long shareBytes = server.store().getDiskUsage().capacityBytes() / TABLES_PER_DISK;
-        return (int) Math.min(server.rules().getMaxTableBytes(), Math.max(MIN_TABLE_BYTES, shareBytes));
+    /** The batches in progress must fit into the reserve of a full disk. */
+    private int limitToDiskShare(int minBytes, int maxBytes) {
+        long shareBytes = server.store().getDiskUsage().capacityBytes() / BATCHES_PER_DISK;
+        return (int) Math.min(maxBytes, Math.max(minBytes, shareBytes));
     }
 
     private void sendRequest(CopyRequest.Builder request, boolean complete, Runnable release) {
