@@ -76,6 +76,10 @@ public final class StatusCommand extends ClusterCommand {
                 + (listedNames.size() < names.size() ? ", ..." : "");
     }
 
+    private static String describeSlowNode(String name, String cause) {
+        return "Slow:     " + Text.escapeUnprintable(name) + " has " + cause + ", and leads only if no other replica can";
+    }
+
     private static String describeHealth(StatusReply status) {
         String problems = ProblemText.describeProblems(status.getProblemsList(), status.getProblemCount());
         if (Restores.isUnfinished(status.getRestore())) {
@@ -110,6 +114,8 @@ public final class StatusCommand extends ClusterCommand {
                 .add("Moves:    " + status.getMovesInFlight() + " in flight, " + status.getMovesCommitted()
                         + " committed, " + Sizes.formatBytes(status.getBytesMoved()) + " moved")
                 .add("Balanced: " + (status.getBalanced() ? "yes" : "no"));
+        status.getSlowNetworkNodesList().forEach(node -> text.add(describeSlowNode(node, "a slow or lossy network")));
+        status.getSlowDiskNodesList().forEach(node -> text.add(describeSlowNode(node, "a slow disk")));
         Stream.concat(status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())
                 .forEach(work -> text.add("Pending:  " + Text.escapeUnprintable(work)));
         status.getPlacementWarningsList().forEach(warning -> text.add("Warning:  " + Text.escapeUnprintable(warning)));

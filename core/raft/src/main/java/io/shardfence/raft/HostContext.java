@@ -26,6 +26,7 @@ final class HostContext {
     final Outbox outbox;
     final LogSyncer syncer;
     final ReadMonitor reads;
+    final SlownessMonitor slowness;
     final PeerMonitor peers;
     final Pacer pacer;
     final TableTransfers transfers;
@@ -60,6 +61,7 @@ final class HostContext {
         outbox = new Outbox(this);
         syncer = new LogSyncer(this);
         reads = new ReadMonitor(this);
+        slowness = new SlownessMonitor(this);
         peers = new PeerMonitor(this);
         pacer = new Pacer(scheduler);
         transfers = new TableTransfers(environment, stateStore.getTableFiles(), pacer, peers::getGroupPeers);

@@ -50,6 +50,7 @@ final class LeaderTransfer {
                 .filter(voter -> isEligible(voter) && filter.test(voter))
                 .max(Comparator.<Integer, Boolean>comparing(group.getTarget().voters()::contains)
                         .thenComparing(this::hasDiskSpace)
+                        .thenComparing(voter -> !host.slowness.isSlow(voter))
                         .thenComparing(voter -> voters.stream()
                                 .noneMatch(other -> isEligible(other) && host.peers.isLessWarmedUp(voter, other)))
                         .thenComparingLong(this::getCountedIndex))
@@ -94,11 +95,13 @@ final class LeaderTransfer {
             } else if (!hasDiskSpace(host.nodeId)) {
                 // If every disk is nearly full, this node stays the leader, because it can still serve reads.
                 startToBestVoter(this::hasDiskSpace);
+            } else if (host.slowness.isSlow(host.nodeId)) {
+                startToBestVoter(voter -> hasDiskSpace(voter) && !host.slowness.isSlow(voter));
             } else if (misplaced && isReadyToLead(preferred)) {
                 start(preferred);
             }
         }
-        return misplaced || mustHandOver || !hasDiskSpace(host.nodeId) || durableIndex < group.log.getLastIndex();
+        return misplaced || mustHandOver || host.slowness.isSlow(host.nodeId) || !hasDiskSpace(host.nodeId) || durableIndex < group.log.getLastIndex();
     }
 
     private void superviseTransfer() {
@@ -115,6 +118,7 @@ final class LeaderTransfer {
     private boolean isReadyToLead(int node) {
         return isEligible(node)
                 && hasDiskSpace(node)
+                && !host.slowness.isSlow(node)
                 && !host.peers.isLessWarmedUp(node, host.nodeId)
                 && host.peers.getEligibleDurationMs(node) >= PREFERENCE_DELAY_MS
                 && host.getNowMs() - leader.startTimeMs >= PREFERENCE_DELAY_MS;

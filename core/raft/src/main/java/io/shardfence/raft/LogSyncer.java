@@ -35,6 +35,7 @@ final class LogSyncer {
         groups.drain(group -> completions.add(group.prepareSync()));
         startTimesMs.enqueue(host.getNowMs());
         host.logStore.sync(() -> {
+            host.slowness.recordSync(host.getNowMs() - startTimesMs.firstLong());
             host.pacer.recordLatency(LatencyKind.LOG_SYNC, host.getNowMs() - startTimesMs.dequeueLong());
             completions.forEach(Runnable::run);
             host.turns.request();

@@ -120,6 +120,7 @@ final class PeerMonitor {
             updateMembers();
         }
         host.reads.onTick();
+        host.slowness.onTick();
         if (ownDiskNearlyFull != host.stateStore.isDiskNearlyFull()) {
             ownDiskNearlyFull = !ownDiskNearlyFull;
             // An idle group gets no tick, and so would not hand over.
@@ -153,6 +154,7 @@ final class PeerMonitor {
             peer.heartbeatsRequestedUntilMs = nowMs + HEARTBEAT_REQUEST_LIFETIME_MS;
         }
         peer.wallClockOffsetUs = heartbeat.getWallTimeUs() - host.scheduler.getWallTimeUs();
+        host.slowness.onHeartbeat(peer.node, heartbeat);
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
@@ -175,6 +177,7 @@ final class PeerMonitor {
         if (peer.clockOffsetMs != null) {
             heartbeat.setEchoTimeMs(schedulerMs + peer.clockOffsetMs);
         }
+        host.slowness.addLatencies(peer.node, heartbeat);
         host.outbox.addHeartbeat(peer.node, heartbeat.build());
     }
 

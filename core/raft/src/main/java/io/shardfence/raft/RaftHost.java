@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.SlowResource;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -173,6 +174,10 @@ public final class RaftHost {
     /** Notes damage that no rebuild removes, so that no replica discards its state for one. */
     public void markStoreDamaged() {
         host.storeDamaged = true;
+    }
+
+    public SlowResource getSlowResource() {
+        return host.slowness.getSlowResource();
     }
 
     public boolean isStoreDamaged() {

@@ -16,7 +16,7 @@ final class RebuildText {
         switch (rebuild.getReason()) {
             case REBUILD_REASON_EMPTY_REPLICA -> details.add("it was empty");
             case REBUILD_REASON_BEHIND_LOG -> details.add("it fell behind the retained log");
-            case REBUILD_REASON_UNUSABLE_STATE -> details.add("its state was damaged or lacked a file");
+            case REBUILD_REASON_UNUSABLE_STATE -> details.add("its state is damaged or incomplete");
             case REBUILD_REASON_UNSPECIFIED, UNRECOGNIZED -> {}
         }
         if (rebuild.getTotalByteCount() > 0) {

@@ -100,6 +100,7 @@ record StatusQueries(
         topology.getNodesList().stream()
                 .filter(node -> !context.liveness().isReachable(node.getId()))
                 .forEach(node -> status.addDownNodes(node.getName()));
+        state.getTopology().getNodesList().forEach(node -> addIfSlow(status, node));
 
         if (state.isRolledBack()) {
             status.setIdleReason(ClusterState.ROLLBACK_REASON);
@@ -287,5 +288,13 @@ record StatusQueries(
 
     private String getNodeName(int id) {
         return context.liveness().getNodeName(id);
+    }
+
+    private void addIfSlow(StatusReply.Builder status, NodeInfo node) {
+        switch (context.liveness().getRecentHeartbeat(node.getId()).getSlowResource()) {
+            case SLOW_RESOURCE_NETWORK -> status.addSlowNetworkNodes(node.getName());
+            case SLOW_RESOURCE_DISK -> status.addSlowDiskNodes(node.getName());
+            case SLOW_RESOURCE_NONE, UNRECOGNIZED -> {}
+        }
     }
 }
