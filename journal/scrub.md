@@ -44,3 +44,26 @@ no scheduled step runs for 10 minutes after a start. A shard with one replica is
 
 Repairing only the damaged file's range from a peer would copy 32 MiB instead of a shard. It needs the peer's rows at exactly the replica's applied index, which is a
 second snapshot protocol. It was left out, because damage is rare and a rebuild is well tested.
+
+## A majority is not proof
+
+In the simulator the leader lost one row silently, a follower was rebuilt from it, and the next pass outvoted and erased the only replica that had the row.
+
+| Option | Verdict |
+|---|---|
+| Never repair a difference | Loses nothing, but a replica with bad memory goes on serving until someone acts. |
+| Keep the outvoted replica's whole state | Up to 280 GiB, on a disk that is 80% full. |
+| Compare all three replicas before any rebuild | The replica that needs the rebuild has nothing to compare. |
+| **Count replicas with a common origin once** | Chosen. It prevents this case, but not one defect that strikes two replicas. |
+| **Save the step's rows on every replica before a verdict** | Also chosen, for that second case. |
+
+The origin needs no change to snapshots: it is one key in the shard's own range, so a rebuild copies it. Resetting it when a clean pass ends was the first idea, and is wrong for a replica
+that was rebuilt during the pass, whose earlier ranges were never compared. So a pass notes the node at its first step, and only that note becomes the origin.
+
+The price is that a true fault of the third replica, within a pass or two of a rebuild, is reported instead of repaired. The two cases look the same from inside.
+
+Saving is a second step over the same cursor, and only such a step can outvote. Keeping the first step's snapshot until the verdict would have needed a new wait, which a restart breaks.
+The second step ends where the shortest digest ended, because a replica that lacks rows reads further, and its file would differ at the end for no reason. The rows go to JSON Lines files, not to the store:
+a file survives the rebuild, `diff` and `import` read it, and deleting it acknowledges the alert, all without a new command.
+
+[Damaged replicas](damaged-replicas.md) has what replaced "a restart is the only way to read the remaining rows".
