@@ -1,5 +1,11 @@
 package io.shardfence.cli.data;
 
+import java.util.concurrent.CompletableFuture;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.rocks.RocksStateStore;
+import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.config.ClusterFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +104,44 @@ class DamagedFileTest {
         assertThat(readRowFile(partialFile))
                 .hasSizeBetween(ROW_COUNT - 10, ROW_COUNT - 1)
                 .isEqualTo(rows);
+    }
+
+    @Test
+    void importRestoresTheRowThatOnlyAnOutvotedReplicaHad() throws IOException {
+        Map<String, String> rows = writeRowsToTableFiles();
+        List<String> servers = cluster.getAdmin().getShards().getShards(1).getReplicasList();
+        deleteRowSilently(servers.get(1), "key7");
+        deleteRowSilently(servers.get(2), "key7");
+
+        runScrub();
+
+        TestCluster.waitUntil("every replica has saved its rows", () -> cluster.getAdmin().getStatus().getScrub().getSavedFileCount() == 3);
+        assertThat(TestRows.readRows(cluster)).hasSize(ROW_COUNT - 1);
+        String prefix = servers.get(0) + ":";
+        String savedFile = cluster.runCli("status").out().lines().map(String::strip)
+                .filter(line -> line.startsWith(prefix))
+                .findFirst()
+                .orElseThrow()
+                .substring(prefix.length());
+        cluster.runCli("import", savedFile).expectExitCode(0);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+    }
+
+    private void deleteRowSilently(String node, String key) throws IOException {
+        cluster.killNode(node);
+        ClusterFile file = ClusterFile.load(cluster.getDirectory().resolve("cluster.yaml"));
+        try (DataDirectory directory = DataDirectory.open(file, file.getNode(node));
+                RocksStateStore store = directory.openStateStore(Runnable::run)) {
+            List<byte[]> storedKeys = new ArrayList<>();
+            KeyRange range = RaftHost.getGroupRange(1);
+            store.scan(range.start(), range.end(), (storedKey, value) -> storedKeys.add(storedKey));
+            storedKeys.stream().filter(storedKey -> new String(storedKey, ISO_8859_1).endsWith(key)).forEach(store::delete);
+            CompletableFuture<Boolean> flushed = new CompletableFuture<>();
+            store.flush(() -> flushed.complete(true));
+            flushed.join();
+        }
+        cluster.getLocalCluster().startNode(node);
+        TestCluster.waitUntil("every replica is usable", () -> cluster.getAdmin().checkHealth().getOk());
     }
 
     private static Map<String, String> readRowFile(Path path) throws IOException {
