@@ -77,7 +77,8 @@ public final class StatusCommand extends ClusterCommand {
     }
 
     private static String describeSlowNode(String name, String cause) {
-        return "Slow:     " + Text.escapeUnprintable(name) + " has " + cause + ", and leads only if no other replica can";
+        return "Slow:     " + Text.escapeUnprintable(name) + " has " + cause
+                + ", and leads only if no other replica can";
     }
 
     private static String describeHealth(StatusReply status) {

@@ -1,19 +1,18 @@
 package io.shardfence.cli.data;
 
-import java.util.concurrent.CompletableFuture;
-import io.shardfence.raft.RaftHost;
-import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.storage.rocks.RocksStateStore;
-import io.shardfence.storage.directory.DataDirectory;
-import io.shardfence.config.ClusterFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.ClusterFile;
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ShardSummary;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -115,10 +115,15 @@ class DamagedFileTest {
 
         runScrub();
 
-        TestCluster.waitUntil("every replica has saved its rows", () -> cluster.getAdmin().getStatus().getScrub().getSavedFileCount() == 3);
+        TestCluster.waitUntil(
+                "every replica has saved its rows",
+                () -> cluster.getAdmin().getStatus().getScrub().getSavedFileCount() == 3);
         assertThat(TestRows.readRows(cluster)).hasSize(ROW_COUNT - 1);
         String prefix = servers.get(0) + ":";
-        String savedFile = cluster.runCli("status").out().lines().map(String::strip)
+        String savedFile = cluster.runCli("status")
+                .out()
+                .lines()
+                .map(String::strip)
                 .filter(line -> line.startsWith(prefix))
                 .findFirst()
                 .orElseThrow()
@@ -135,13 +140,17 @@ class DamagedFileTest {
             List<byte[]> storedKeys = new ArrayList<>();
             KeyRange range = RaftHost.getGroupRange(1);
             store.scan(range.start(), range.end(), (storedKey, value) -> storedKeys.add(storedKey));
-            storedKeys.stream().filter(storedKey -> new String(storedKey, ISO_8859_1).endsWith(key)).forEach(store::delete);
+            storedKeys.stream()
+                    .filter(storedKey -> new String(storedKey, ISO_8859_1).endsWith(key))
+                    .forEach(store::delete);
             CompletableFuture<Boolean> flushed = new CompletableFuture<>();
             store.flush(() -> flushed.complete(true));
             flushed.join();
         }
         cluster.getLocalCluster().startNode(node);
-        TestCluster.waitUntil("every replica is usable", () -> cluster.getAdmin().checkHealth().getOk());
+        TestCluster.waitUntil(
+                "every replica is usable",
+                () -> cluster.getAdmin().checkHealth().getOk());
     }
 
     private static Map<String, String> readRowFile(Path path) throws IOException {

@@ -82,6 +82,10 @@ final class HostContext {
         return options.heartbeatIntervalMs() * getTimeFactor();
     }
 
+    long getTickIntervalMs() {
+        return getHeartbeatIntervalMs() / RaftHost.TICKS_PER_HEARTBEAT;
+    }
+
     long getFailureTimeoutMs() {
         return options.failureTimeoutMs() * getTimeFactor();
     }

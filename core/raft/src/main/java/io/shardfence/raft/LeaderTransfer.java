@@ -101,7 +101,11 @@ final class LeaderTransfer {
                 start(preferred);
             }
         }
-        return misplaced || mustHandOver || host.slowness.isSlow(host.nodeId) || !hasDiskSpace(host.nodeId) || durableIndex < group.log.getLastIndex();
+        return misplaced
+                || mustHandOver
+                || host.slowness.isSlow(host.nodeId)
+                || !hasDiskSpace(host.nodeId)
+                || durableIndex < group.log.getLastIndex();
     }
 
     private void superviseTransfer() {

@@ -131,8 +131,9 @@ final class PeerMonitor {
             if (nowMs - peer.lastHeardMs >= getTimeoutMs(peer)) {
                 setAlive(peer, false);
             }
-            if (heartbeatDue && (peer.sharesGroup || nowMs < peer.heartbeatsRequestedUntilMs)) {
-                sendHeartbeat(peer);
+            boolean isProbe = host.slowness.needsProbes();
+            if ((heartbeatDue || isProbe) && (peer.sharesGroup || nowMs < peer.heartbeatsRequestedUntilMs)) {
+                sendHeartbeat(peer, isProbe);
             }
         }
     }
@@ -155,6 +156,9 @@ final class PeerMonitor {
         }
         peer.wallClockOffsetUs = heartbeat.getWallTimeUs() - host.scheduler.getWallTimeUs();
         host.slowness.onHeartbeat(peer.node, heartbeat);
+        if (heartbeat.getProbe()) {
+            sendHeartbeat(peer, false);
+        }
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
@@ -164,11 +168,12 @@ final class PeerMonitor {
         }
     }
 
-    private void sendHeartbeat(Peer peer) {
+    private void sendHeartbeat(Peer peer, boolean isProbe) {
         long schedulerMs = host.scheduler.getNowMs();
         RaftHeartbeat.Builder heartbeat = RaftHeartbeat.newBuilder()
                 .setSendTimeMs(schedulerMs)
                 .setWallTimeUs(host.scheduler.getWallTimeUs())
+                .setProbe(isProbe)
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)

@@ -1,6 +1,5 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.SlowResource;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -13,6 +12,7 @@ import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RebuildStatus;
+import io.shardfence.protocol.wire.SlowResource;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of all Raft groups in one process. It performs no I/O itself, and is confined to one thread. */
 public final class RaftHost {
-    private static final int TICKS_PER_HEARTBEAT = 2;
+    static final int TICKS_PER_HEARTBEAT = 2;
     private static final long AUDIT_INTERVAL_MS = 1_000;
 
     private final HostContext host;
@@ -290,7 +290,7 @@ public final class RaftHost {
     }
 
     private void runTick() {
-        long intervalMs = host.getHeartbeatIntervalMs() / TICKS_PER_HEARTBEAT;
+        long intervalMs = host.getTickIntervalMs();
         if (host.clock.recordTick(intervalMs)) {
             host.hitProbe(RaftProbe.OWN_PAUSE_DETECTED);
         }

@@ -1,6 +1,5 @@
 package io.shardfence.raft;
 
-import java.util.Comparator;
 import io.shardfence.protocol.wire.RaftHeartbeat;
 import io.shardfence.protocol.wire.SlowResource;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -16,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class SlownessMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(SlownessMonitor.class);
     private static final long INTERVAL_MS = 1_000;
-    /** Below the heartbeat interval, which is about how long TCP takes to replace a lost heartbeat. */
+    /** TCP replaces a lost probe when the next one arrives, so this is below the interval between probes. */
     private static final long MIN_LATENCY_MS = 30;
 
     private static final int PEER_LATENCY_FACTOR = 3;
@@ -26,10 +25,9 @@ final class SlownessMonitor {
     private static final long RECOVERY_DELAY_MS = 30_000;
 
     private final HostContext host;
-    /** The peers that have sent a heartbeat in this interval or the last. */
+    /** The peers that have sent a heartbeat recently. */
     private final Int2ObjectLinkedOpenHashMap<Link> links = new Int2ObjectLinkedOpenHashMap<>();
 
-    private SustainedLatency bestLinkLatency = new SustainedLatency();
     private final SustainedLatency syncLatency = new SustainedLatency();
     private final SustainedLatency pauseDuration = new SustainedLatency();
     private SlowResource slowResource = SlowResource.SLOW_RESOURCE_NONE;
@@ -38,6 +36,8 @@ final class SlownessMonitor {
     private long longestPauseMs;
     private long lastTickMs;
     private long lastSlowMs;
+    private long slowRoundTripMs;
+    private boolean needsProbes;
 
     SlownessMonitor(HostContext host) {
         this.host = host;
@@ -56,6 +56,11 @@ final class SlownessMonitor {
         return link != null && link.lastHeartbeat.getSlow();
     }
 
+    /** Returns whether every link has recently had a slow round trip. Heartbeats alone are too few to confirm loss. */
+    boolean needsProbes() {
+        return needsProbes;
+    }
+
     void recordSync(long latencyMs) {
         fastestSyncMs = Math.min(fastestSyncMs, latencyMs);
     }
@@ -63,6 +68,7 @@ final class SlownessMonitor {
     void onHeartbeat(int node, RaftHeartbeat heartbeat) {
         Link link = links.computeIfAbsent(node, unused -> new Link());
         link.lastHeartbeat = heartbeat;
+        link.lastHeardMs = host.getNowMs();
         long roundTripMs = heartbeat.hasEchoTimeMs() ? host.scheduler.getNowMs() - heartbeat.getEchoTimeMs() : 0;
         link.maxRoundTripMs = Math.max(link.maxRoundTripMs, Math.max(0, roundTripMs));
     }
@@ -72,19 +78,22 @@ final class SlownessMonitor {
         heartbeat
                 .setSlow(isSlow(host.nodeId))
                 .setMaxRoundTripMs(link == null ? 0 : link.previousMaxRoundTripMs)
-                .setSlowRoundTripMs(bestLinkLatency.slowThresholdMs)
+                .setSlowRoundTripMs(slowRoundTripMs)
                 .setSlowSyncMs(syncLatency.slowThresholdMs);
     }
 
     void onTick() {
         long nowMs = host.getNowMs();
-        longestPauseMs = Math.max(longestPauseMs, host.scheduler.getNowMs() - lastTickMs);
+        longestPauseMs = Math.max(longestPauseMs, host.scheduler.getNowMs() - lastTickMs - host.getTickIntervalMs());
         lastTickMs = host.scheduler.getNowMs();
         if (nowMs < intervalEndMs) {
             return;
         }
         intervalEndMs = nowMs + INTERVAL_MS;
         endInterval();
+        needsProbes = exceedsPeers(
+                getLinkMinimum(latency -> latency.maxSampleMs) - pauseDuration.maxSampleMs,
+                RaftHeartbeat::getSlowRoundTripMs);
         SlowResource found = findSlowResource();
         if (found != SlowResource.SLOW_RESOURCE_NONE) {
             lastSlowMs = nowMs;
@@ -96,41 +105,50 @@ final class SlownessMonitor {
 
     /** A lost heartbeat shows only in its receiver's round trips, so each link counts the longest of both ends. */
     private void endInterval() {
-        links.values().removeIf(link -> link.maxRoundTripMs < 0);
+        links.values()
+                .removeIf(link -> host.getNowMs() - link.lastHeardMs > SustainedLatency.SAMPLE_COUNT * INTERVAL_MS);
         syncLatency.addSample(fastestSyncMs == Long.MAX_VALUE ? 0 : fastestSyncMs);
         pauseDuration.addSample(longestPauseMs);
         for (Link link : links.values()) {
-            link.latency.addSample(Math.max(link.maxRoundTripMs, link.lastHeartbeat.getMaxRoundTripMs()));
-            link.previousMaxRoundTripMs = link.maxRoundTripMs;
-            link.maxRoundTripMs = -1;
+            if (link.maxRoundTripMs >= 0) {
+                link.latency.addSample(Math.max(link.maxRoundTripMs, link.lastHeartbeat.getMaxRoundTripMs()));
+                link.previousMaxRoundTripMs = link.maxRoundTripMs;
+                link.maxRoundTripMs = -1;
+            }
         }
-        bestLinkLatency = links.values().stream()
-                .map(link -> link.latency)
-                .min(Comparator.comparingLong(latency -> latency.valueMs))
-                .orElseGet(SustainedLatency::new);
+        slowRoundTripMs = getLinkMinimum(latency -> latency.slowThresholdMs);
         fastestSyncMs = Long.MAX_VALUE;
         longestPauseMs = 0;
     }
 
     private SlowResource findSlowResource() {
-        if (exceedsPeers(bestLinkLatency, RaftHeartbeat::getSlowRoundTripMs)) {
+        // One pause raises at most three samples, so the longest does not matter.
+        long pauseMs = pauseDuration.secondLargestMs;
+        if (exceedsPeers(
+                getLinkMinimum(latency -> latency.confirmedValueMs) - pauseMs, RaftHeartbeat::getSlowRoundTripMs)) {
             return SlowResource.SLOW_RESOURCE_NETWORK;
         }
-        return exceedsPeers(syncLatency, RaftHeartbeat::getSlowSyncMs)
+        return exceedsPeers(syncLatency.confirmedValueMs - pauseMs, RaftHeartbeat::getSlowSyncMs)
                 ? SlowResource.SLOW_RESOURCE_DISK
                 : SlowResource.SLOW_RESOURCE_NONE;
     }
 
-    /** The peers' intervals end at other times, so this process's value must also have held an interval earlier. */
-    private boolean exceedsPeers(SustainedLatency latency, ToLongFunction<RaftHeartbeat> threshold) {
+    private boolean exceedsPeers(long ownLatencyMs, ToLongFunction<RaftHeartbeat> threshold) {
         long[] thresholdsMs = links.values().stream()
                 .map(link -> link.lastHeartbeat)
                 .mapToLong(threshold)
                 .sorted()
                 .toArray();
-        long ownLatencyMs = Math.min(latency.valueMs, latency.previousValueMs) - pauseDuration.maxSampleMs;
         return thresholdsMs.length >= MIN_PEER_COUNT
                 && ownLatencyMs >= Math.max(MIN_LATENCY_MS, thresholdsMs[thresholdsMs.length / 2]);
+    }
+
+    private long getLinkMinimum(ToLongFunction<SustainedLatency> statistic) {
+        return links.values().stream()
+                .map(link -> link.latency)
+                .mapToLong(statistic)
+                .min()
+                .orElse(0);
     }
 
     private void setSlowResource(SlowResource resource) {
@@ -140,7 +158,7 @@ final class SlownessMonitor {
                     "node {} compares with its peers as {}: round_trip_ms={} sync_ms={}",
                     host.nodeId,
                     resource,
-                    bestLinkLatency.valueMs,
+                    getLinkMinimum(latency -> latency.valueMs),
                     syncLatency.valueMs);
             // An idle group gets no tick, and so would not hand over.
             host.groups.values().forEach(RaftGroup::requestFlush);
@@ -154,6 +172,7 @@ final class SlownessMonitor {
         private long maxRoundTripMs = -1;
 
         private long previousMaxRoundTripMs;
+        private long lastHeardMs;
     }
 
     /** The latency that 4 of the last 7 intervals have reached. */
@@ -164,19 +183,23 @@ final class SlownessMonitor {
         private final long[] samplesMs = new long[SAMPLE_COUNT];
         private int nextIndex;
         private long maxSampleMs;
+        private long secondLargestMs;
         private long valueMs;
-        private long previousValueMs;
+        /** The value that also held an interval earlier, because the peers' intervals end at other times. */
+        private long confirmedValueMs;
         /** The least value with which a peer counts as slower. It exceeds chance differences, such as under common loss. */
         private long slowThresholdMs;
 
         void addSample(long sampleMs) {
             samplesMs[nextIndex] = sampleMs;
             nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
-            previousValueMs = valueMs;
+            long previousValueMs = valueMs;
             long[] sortedMs = Arrays.stream(samplesMs).sorted().toArray();
             maxSampleMs = sortedMs[SAMPLE_COUNT - 1];
+            secondLargestMs = sortedMs[SAMPLE_COUNT - 2];
             valueMs = sortedMs[SAMPLE_COUNT - REQUIRED_SAMPLE_COUNT];
-            slowThresholdMs = Math.max(PEER_LATENCY_FACTOR * valueMs, 2 * sortedMs[SAMPLE_COUNT - 2]);
+            confirmedValueMs = Math.min(valueMs, previousValueMs);
+            slowThresholdMs = Math.max(PEER_LATENCY_FACTOR * valueMs, 2 * secondLargestMs);
         }
     }
 }

@@ -364,7 +364,7 @@ public final class ServerNode implements Endpoint {
                                 .map(RebuildStatus::getGroup)
                                 .toList())
                         .setStoreDamaged(raftHost.isStoreDamaged())
-.setSlowResource(raftHost.getSlowResource())
+                        .setSlowResource(raftHost.getSlowResource())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
                         .addAllLedGroups(raftHost.describeLedGroups()),

@@ -37,7 +37,9 @@ class SlowServerTest {
     SlowServerTest() {
         simulation.startCluster();
         runWrites(HANDOVER_TIMEOUT_MS);
-        servers = cluster.getMembers().stream().filter(node -> !node.isCoordinator()).toList();
+        servers = cluster.getMembers().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
         leader = cluster.findShardLeader(0).orElseThrow();
     }
 
@@ -93,7 +95,9 @@ class SlowServerTest {
     }
 
     private long countElections() {
-        return servers.stream().mapToLong(node -> node.getRaftHost().getElectionCount()).sum();
+        return servers.stream()
+                .mapToLong(node -> node.getRaftHost().getElectionCount())
+                .sum();
     }
 
     private void runWrites(long durationMs) {
