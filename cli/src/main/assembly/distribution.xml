@@ -43,18 +43,21 @@
         <include>org.bouncycastle:*</include>
       </includes>
     </dependencySet>
-    <!-- Netty would extract these to the temporary directory at each start, which may be full or mounted noexec. -->
+    <!-- Netty and JNA would extract these to the temporary directory at each start, which may be full or mounted noexec. -->
     <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
       <scope>runtime</scope>
       <includes>
         <include>io.netty:netty-transport-native-epoll</include>
         <include>io.netty:netty-tcnative-boringssl-static</include>
+        <include>net.java.dev.jna:jna</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
           <include>META-INF/native/*.so</include>
+          <include>com/sun/jna/linux-x86-64/*.so</include>
+          <include>com/sun/jna/linux-aarch64/*.so</include>
         </includes>
       </unpackOptions>
     </dependencySet>

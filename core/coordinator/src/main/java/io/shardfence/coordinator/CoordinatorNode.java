@@ -152,7 +152,7 @@ public final class CoordinatorNode implements Endpoint {
         }
         switch (message.getBodyCase()) {
             case RAFT -> raftHost.onMessage(peer, message.getRaft());
-            case TRANSFER -> raftHost.getTransfers().onMessage(peer, message.getTransfer());
+
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> onReport(peer, message.getShardReport());

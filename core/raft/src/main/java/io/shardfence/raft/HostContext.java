@@ -9,6 +9,7 @@ import io.shardfence.protocol.env.StateStore;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Objects;
 
 /** The services and counters that all groups of a process share. */
 final class HostContext {
@@ -64,7 +65,8 @@ final class HostContext {
         slowness = new SlownessMonitor(this);
         peers = new PeerMonitor(this);
         pacer = new Pacer(scheduler);
-        transfers = new TableTransfers(environment, stateStore.getTableFiles(), pacer, peers::getGroupPeers);
+        transfers = new TableTransfers(
+                Objects.requireNonNull(environment.transferThread()), stateStore.getTableFiles(), pacer);
         flusher = new StateFlusher(this);
         budget = computeBudget();
     }

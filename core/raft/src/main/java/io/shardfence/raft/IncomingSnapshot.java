@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.RaftSnapshotRequest;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.transfer.Fetch;
 import io.shardfence.transfer.FetchListener;
+import io.shardfence.transfer.Pacer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,6 @@ final class IncomingSnapshot {
     private static final long STALL_TIMEOUT_MS = 60_000;
 
     private static final long MIN_SILENCE_TIMEOUT_MS = 10_000;
-
-    static final long URGENCY_DURATION_MS = 1_000;
 
     private final RaftGroup group;
     private final HostContext host;
@@ -102,7 +101,7 @@ final class IncomingSnapshot {
             case SOURCE -> RebuildWait.REBUILD_WAIT_SOURCE;
             case NETWORK -> RebuildWait.REBUILD_WAIT_NETWORK;
             case DISK -> RebuildWait.REBUILD_WAIT_DISK;
-            case USER_LATENCY -> RebuildWait.REBUILD_WAIT_USER_LATENCY;
+            case PROCESSOR -> RebuildWait.REBUILD_WAIT_PROCESSOR;
             case OPERATOR_RATE -> RebuildWait.REBUILD_WAIT_OPERATOR_RATE;
         };
     }
@@ -134,7 +133,7 @@ final class IncomingSnapshot {
             urgent |= loggedBytes > allowance.getAllowedBytes() / 2;
         }
         if (urgent && !isStalled()) {
-            host.pacer.suspendControl(URGENCY_DURATION_MS);
+            host.pacer.leaseBudgetUs(Pacer.UNLIMITED_BUDGET_US);
         }
         if (host.getNowMs() >= nextPullMs) {
             sendPull();
@@ -199,8 +198,7 @@ final class IncomingSnapshot {
             if (table.hasFile()) {
                 compressionRatio = (double) table.getFile().getByteCount()
                         / Math.max(table.getRowByteCount(), table.getFile().getByteCount());
-                fetch = host.transfers.fetchTable(table.getFile(), List.of(record.getSource()), this);
-                fetch.setUrgent();
+                fetch = host.transfers.fetchSnapshotTable(table.getFile(), record.getSource(), this);
             }
         }
 

@@ -1,6 +1,5 @@
 package io.shardfence.raft;
 
-import io.shardfence.transfer.LatencyKind;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +34,7 @@ final class LogSyncer {
         groups.drain(group -> completions.add(group.prepareSync()));
         startTimesMs.enqueue(host.getNowMs());
         host.logStore.sync(() -> {
-            host.slowness.recordSync(host.getNowMs() - startTimesMs.firstLong());
-            host.pacer.recordLatency(LatencyKind.LOG_SYNC, host.getNowMs() - startTimesMs.dequeueLong());
+            host.slowness.recordSync(host.getNowMs() - startTimesMs.dequeueLong());
             completions.forEach(Runnable::run);
             host.turns.request();
         });

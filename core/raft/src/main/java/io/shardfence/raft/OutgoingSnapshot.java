@@ -2,7 +2,6 @@ package io.shardfence.raft;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.RaftAppliedState;
@@ -10,7 +9,7 @@ import io.shardfence.protocol.wire.RaftSnapshotPage;
 import io.shardfence.protocol.wire.RaftSnapshotPull;
 import io.shardfence.protocol.wire.RaftSnapshotReply;
 import io.shardfence.protocol.wire.RaftSnapshotRequest;
-import io.shardfence.transfer.Direction;
+import io.shardfence.transfer.Pacer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ final class OutgoingSnapshot {
     private final Stopwatch silence = new Stopwatch();
     private final Stopwatch lackOfSpace = new Stopwatch();
     private @Nullable RaftSnapshotPull lastPull;
-    private Scheduler.@Nullable Cancellable grant;
+
     private long exportDeadlineMs = Long.MAX_VALUE;
     private long lastHeardMs;
     private long lastProgressMs;
@@ -109,7 +108,7 @@ final class OutgoingSnapshot {
                 lastProgressMs = lastHeardMs;
             }
             if (pull.getUrgent()) {
-                host.pacer.suspendControl(IncomingSnapshot.URGENCY_DURATION_MS);
+                host.pacer.leaseBudgetUs(Pacer.UNLIMITED_BUDGET_US);
             }
             lastPull = pull;
             deleteUnneededTables(pull);
@@ -130,11 +129,8 @@ final class OutgoingSnapshot {
         }
         exporting = true;
         List<KeyRange> ranges = List.of(new KeyRange(startKey.toByteArray(), endKey.toByteArray()));
-        // The size is known, and charged, only afterwards.
-        grant = host.pacer.acquire(Direction.LOCAL, 0, () -> {
-            exportDeadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
-            snapshot.exportTable(ranges, 0, new byte[0], tableBytes, export -> onExport(startKey, export));
-        });
+        exportDeadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
+        snapshot.exportTable(ranges, 0, new byte[0], tableBytes, export -> onExport(startKey, export));
     }
 
     void sendReply() {
@@ -153,9 +149,7 @@ final class OutgoingSnapshot {
 
     void close() {
         closed = true;
-        if (grant != null) {
-            grant.cancel();
-        }
+
         snapshot.close();
         tables.forEach(this::deleteFile);
     }
@@ -189,7 +183,7 @@ final class OutgoingSnapshot {
         }
         lackOfSpace.reset();
         lastProgressMs = host.getNowMs();
-        host.pacer.charge(Direction.LOCAL, export.rowByteCount());
+
         RaftSnapshotPage.Builder table = RaftSnapshotPage.newBuilder()
                 .setStartKey(startKey)
                 .setEndKey(export.nextKey() == null ? endKey : ByteString.copyFrom(export.nextKey()))
@@ -208,7 +202,7 @@ final class OutgoingSnapshot {
 
     private void deleteFile(RaftSnapshotPage table) {
         if (table.hasFile()) {
-            host.transfers.getFiles().delete(table.getFile().getId());
+            host.transfers.getFiles().deleteExport(table.getFile().getId());
         }
     }
 }

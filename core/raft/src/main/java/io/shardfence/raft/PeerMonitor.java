@@ -80,14 +80,6 @@ final class PeerMonitor {
         return offsetsUs;
     }
 
-    /** Returns the other members of this process's groups. */
-    List<Integer> getGroupPeers() {
-        return peers.values().stream()
-                .filter(peer -> peer.sharesGroup)
-                .map(peer -> peer.node)
-                .toList();
-    }
-
     void invalidateMembers() {
         membersChanged = true;
     }

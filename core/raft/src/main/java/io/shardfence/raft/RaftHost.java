@@ -51,8 +51,8 @@ public final class RaftHost {
             throw new IllegalStateException("the Raft host of node " + host.nodeId + " is already started");
         }
         started = true;
-        host.pacer.setRateListener(host.stateStore::setBackgroundRate);
-        host.pacer.start();
+        host.logStore.setCommitListener(host.pacer::recordLogSync);
+        host.pacer.start(host.stateStore::setBackgroundRate);
         host.transfers.start();
         Map<Integer, RaftCheckpoint> checkpoints = StorageFormat.readCheckpoints(host.stateStore);
         for (LogStore.RecoveredLog stored : host.logStore.recover()) {
@@ -151,7 +151,6 @@ public final class RaftHost {
 
     public void onDisconnect(int peer) {
         host.peers.onDisconnect(peer);
-        host.transfers.onDisconnect(peer);
     }
 
     /** Returns this process's transfers, to which the caller passes every transfer message. */

@@ -131,7 +131,7 @@ final class RandomFaultRun {
         List<RaftSnapshotPage> tables = message.getSnapshotReply().getTablesList();
         if (loadRunning && !tables.isEmpty() && applyingRandom.nextInt(100) == 0) {
             long id = tables.get(tables.size() - 1).getFile().getId();
-            cluster.getNode(sender).stateStore.getTableFiles().delete(id);
+            cluster.getNode(sender).stateStore.getTableFiles().deleteExport(id);
         }
         return false;
     }

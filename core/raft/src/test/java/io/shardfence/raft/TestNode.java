@@ -82,11 +82,7 @@ final class TestNode implements Endpoint, StateMachine.Factory {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        if (message.hasTransfer()) {
-            host.getTransfers().onMessage(peer, message.getTransfer());
-        } else {
-            host.onMessage(peer, message.getRaft());
-        }
+        host.onMessage(peer, message.getRaft());
     }
 
     @Override

@@ -19,7 +19,6 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Routes and retries requests through moves and failovers. It performs no I/O and is confined to the scheduler's
@@ -49,11 +48,6 @@ public final class ClusterClient implements Endpoint {
         LeaderCache leaders = new LeaderCache(topology, health);
         operations = new DataOperations(env, routes, leaders, health, restoreToken);
         queries = new ShardQueries(env, routes, leaders, health, restoreToken);
-    }
-
-    /** {@code listener} receives the milliseconds that each successful write took. */
-    public void setWriteLatencyListener(LongConsumer listener) {
-        operations.setWriteLatencyListener(listener);
     }
 
     public Topology getTopology() {

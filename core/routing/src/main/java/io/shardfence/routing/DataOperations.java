@@ -19,7 +19,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Retries reads and writes under one session, following the exactly-once rules of {@code data.proto}. */
@@ -63,7 +62,7 @@ final class DataOperations {
     private final Long2ObjectLinkedOpenHashMap<PendingOperation> pending = new Long2ObjectLinkedOpenHashMap<>();
 
     private long nextSequence = 1;
-    private LongConsumer writeLatencyListener = latencyMs -> {};
+
     private long epoch = 1;
     private long pendingBytes;
     private boolean sweepScheduled;
@@ -109,10 +108,6 @@ final class DataOperations {
             env.scheduler().defer(() -> callback.accept(SHED_RESULT));
         }
         return () -> cancelOperation(operation);
-    }
-
-    void setWriteLatencyListener(LongConsumer listener) {
-        writeLatencyListener = listener;
     }
 
     void onReply(int peer, DataReply reply) {
@@ -298,9 +293,6 @@ final class DataOperations {
             health.recordLatency(peer, nowMs - (result.getAttempt() == 1 ? operation.firstSentMs : operation.sentMs));
             if (!current) {
                 env.tracer().hitProbe(ClientProbe.RESULT_OF_EARLIER_ATTEMPT_ACCEPTED);
-            }
-            if (operation.isWrite()) {
-                writeLatencyListener.accept(nowMs - operation.arrivalMs);
             }
             Status status = code == ResultCode.RESULT_CODE_OK ? Status.OK : Status.NO_MATCH;
             finishOperation(operation, new DataResult(status, result.getValue(), ""));

@@ -4,15 +4,12 @@ import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
-import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
-import io.shardfence.transfer.LatencyKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.function.ObjLongConsumer;
 
 /** Counts a server's unanswered operations, and sends their results in one message per client and turn. */
 final class ClientReplies {
@@ -33,23 +30,17 @@ final class ClientReplies {
     private final LogicalClock clock;
     private final LateWriteGuard writeGuard;
     private final ReadScheduler readScheduler;
-    private final Scheduler scheduler;
-    private ObjLongConsumer<LatencyKind> latencyListener = (kind, latencyMs) -> {};
+
     private int pendingCount;
     private long pendingBytes;
 
     ClientReplies(Environment env) {
         network = env.network();
-        scheduler = env.scheduler();
+
         flush = new DeferredTask(env.scheduler(), this::sendAll);
         clock = new LogicalClock(env.random());
         writeGuard = new LateWriteGuard(this, env.tracer());
         readScheduler = new ReadScheduler(env);
-    }
-
-    /** {@code listener} receives the latency of each operation that succeeds. */
-    void setLatencyListener(ObjLongConsumer<LatencyKind> listener) {
-        latencyListener = listener;
     }
 
     LogicalClock getClock() {
@@ -76,11 +67,7 @@ final class ClientReplies {
         if (operation.getMaxValueBytes() > 0 && result.getValue().size() > operation.getMaxValueBytes()) {
             result.clearValue().setCode(ResultCode.RESULT_CODE_NO_REPLY_SPACE);
         }
-        if (result.getCode() == ResultCode.RESULT_CODE_OK || result.getCode() == ResultCode.RESULT_CODE_NO_MATCH) {
-            latencyListener.accept(
-                    pending.isRead() ? LatencyKind.READ : LatencyKind.WRITE,
-                    scheduler.getNowMs() - pending.arrivalMs());
-        }
+
         resultCounts[result.getCodeValue()]++;
         pendingCount--;
         pendingBytes -= pending.getByteCount();

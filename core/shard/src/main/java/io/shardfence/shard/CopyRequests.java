@@ -121,7 +121,7 @@ final class CopyRequests {
         sent.release().run();
         if (sent.request().getBatch().hasTable()) {
             server.tableFiles()
-                    .deleteTemporary(sent.request().getBatch().getTable().getId());
+                    .deleteExport(sent.request().getBatch().getTable().getId());
         }
         return sent;
     }

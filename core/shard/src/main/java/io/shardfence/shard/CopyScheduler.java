@@ -23,9 +23,9 @@ final class CopyScheduler {
     private static final long COORDINATOR_SILENCE_MS = 5_000;
 
     /** Table files that are being exported or fetched. One slow recipient cannot take them all. */
-    private static final int MAX_TABLE_COUNT = 5;
+    private static final int MAX_TABLE_COUNT = 8;
 
-    private static final int MAX_TABLES_PER_RECIPIENT = 3;
+    private static final int MAX_TABLES_PER_RECIPIENT = 6;
     private static final int MIN_WINDOW_BYTES = 16 << 10;
     private static final int MAX_WINDOW_BYTES = 1 << 20;
     /** A batch that takes longer shows a link too slow for the window, on which requests would soon time out. */

@@ -50,7 +50,7 @@ final class CopySender {
 
     private @Nullable RecentChanges recentChanges;
     private boolean probeNeeded;
-    private boolean lacksTableSpace;
+
     /** Why the recipient has not taken the latest request. */
     private CopyWaitReason recipientWait = CopyWaitReason.COPY_WAIT_REASON_NONE;
 
@@ -286,8 +286,7 @@ final class CopySender {
     private CopyWaitReason getWaitReason() {
         if (!isActive() || recipientWait != CopyWaitReason.COPY_WAIT_REASON_NONE) {
             return isActive() ? recipientWait : CopyWaitReason.COPY_WAIT_REASON_NONE;
-        } else if (lacksTableSpace && source.needsTable(cursor)) {
-            return CopyWaitReason.COPY_WAIT_REASON_DONOR_DISK_FULL;
+
         } else if (isDelayingWrites()) {
             return CopyWaitReason.COPY_WAIT_REASON_HOT_ROWS;
         } else if (!requests.isEmpty() || buildRelease != null || (cursor.getScanComplete() && isCaughtUp())) {
@@ -338,11 +337,10 @@ final class CopySender {
         long changeCount = copy.getChangeCount();
         source.buildBatch(cursor, maxBytes, batch -> {
             buildRelease = null;
-            lacksTableSpace = batch == null;
+
             if (batch == null) {
                 release.run();
-                // This move may be all that can free the disk.
-                source.disableTables();
+
                 retryTimeMs = server.getNowMs() + DISK_FULL_BACKOFF_MS;
                 return;
             }

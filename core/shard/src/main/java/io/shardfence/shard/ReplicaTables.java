@@ -12,6 +12,8 @@ import io.shardfence.shard.state.ShardState;
 import io.shardfence.transfer.Fetch;
 import io.shardfence.transfer.FetchListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +69,12 @@ final class ReplicaTables {
         if (table.fetch != null || holdsTable(tableId)) {
             return;
         }
-        if (server.tableFiles().hasSpace(request.getTable().getByteCount())) {
+        if (server.tableFiles().hasSpace(request.getTable(), false)) {
+            // A source whose own file is damaged must not be asked first again.
+            List<Integer> sources = new ArrayList<>(request.getSourcesList());
+            Collections.rotate(sources, -table.failureCount);
             table.state = TableState.TABLE_STATE_PENDING;
-            table.fetch = server.transfers().fetchTable(request.getTable(), request.getSourcesList(), table);
+            table.fetch = server.transfers().fetchTable(request.getTable(), sources, table);
         } else {
             table.state = TableState.TABLE_STATE_NO_SPACE;
         }
@@ -146,10 +151,11 @@ final class ReplicaTables {
         server.send(peer, Lane.DATA, Envelope.newBuilder().setTableReply(reply));
     }
 
-    private final class Table implements FetchListener {
+    private static final class Table implements FetchListener {
         final TableRequest request;
         TableState state = TableState.TABLE_STATE_PENDING;
         boolean ingesting;
+        int failureCount;
         long expiryTimeMs = Long.MAX_VALUE;
         Runnable onEnd = () -> {};
 
@@ -162,12 +168,13 @@ final class ReplicaTables {
 
         @Override
         public void onFetched() {
-            server.tableFiles().retain(request.getTable().getId());
+
             endFetch(TableState.TABLE_STATE_HELD);
         }
 
         @Override
         public void onUnavailable() {
+            failureCount++;
             endFetch(TableState.TABLE_STATE_FAILED);
         }
 

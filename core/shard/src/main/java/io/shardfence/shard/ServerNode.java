@@ -47,6 +47,7 @@ public final class ServerNode implements Endpoint {
     private static final byte[] TOPOLOGY_KEY = {'t'};
 
     private final ServerContext server;
+    private final TransferControl transferControl;
     private final HostedShards shards;
     private final LeaderWatches leaderWatches;
     private final RaftHost raftHost;
@@ -79,10 +80,10 @@ public final class ServerNode implements Endpoint {
                 new BackupWork(env.scheduler()),
                 new CopyScheduler(env.scheduler(), raftHost.getPacer()));
         leaderWatches = new LeaderWatches(server.replies());
+        transferControl = new TransferControl(server);
         shards = new HostedShards(server);
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
-        server.replies().setLatencyListener(raftHost.getPacer()::recordLatency);
     }
 
     public void start() {
@@ -141,7 +142,7 @@ public final class ServerNode implements Endpoint {
     public void onMessage(int peer, Envelope message) {
         switch (message.getBodyCase()) {
             case RAFT -> raftHost.onMessage(peer, message.getRaft());
-            case TRANSFER -> raftHost.getTransfers().onMessage(peer, message.getTransfer());
+
             case DATA_REQUEST -> onDataRequest(peer, message.getDataRequest());
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
@@ -298,7 +299,7 @@ public final class ServerNode implements Endpoint {
             server.copyScheduler().onCoordinatorContact();
         }
         if (heartbeat.hasServerBytesPerSecond()) {
-            raftHost.getPacer().setRateLimit(heartbeat.getServerBytesPerSecond());
+            transferControl.applySettings(heartbeat);
         }
         Topology topology = heartbeat.getTopology();
         if (topology.getVersion() <= getTopology().getVersion()) {
@@ -353,11 +354,13 @@ public final class ServerNode implements Endpoint {
     }
 
     private void sendHeartbeats() {
+        transferControl.leaseJobBudgets(getShardViews());
         List<String> savedFiles = server.savedRows().listFiles();
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
                         .setDisk(describeDisk())
+                        .setTransferLimit(transferControl.describeLimit())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())
                         .addAllDamagedShards(raftHost.listDamagedGroups())
                         .addAllRebuildingShards(raftHost.describeRebuilds().stream()

@@ -42,8 +42,8 @@ final class ScriptedServer {
                 .addShards(shard.setId(1))
                 .build();
         Pacer pacer = new Pacer(env.scheduler());
-        TableTransfers transfers = new TableTransfers(env, store.getTableFiles(), pacer, List::of);
-        pacer.start();
+        TableTransfers transfers = new TableTransfers(env.transferThread(), store.getTableFiles(), pacer);
+        pacer.start(rate -> {});
         transfers.start();
         context = new ServerContext(
                 env,

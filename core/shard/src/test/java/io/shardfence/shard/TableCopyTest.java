@@ -251,6 +251,7 @@ class TableCopyTest {
         replyForTable(PEER, table, TableState.TABLE_STATE_HELD);
         replyForTable(THIRD, table, TableState.TABLE_STATE_HELD);
         server.takeMessage(message -> message.getCopyReply().getAccepted());
+        server.store.getTableFiles().deleteExport(table.getId());
     }
 
     private boolean tryToConfirm(int... reportingPeers) {

@@ -1,9 +1,9 @@
 package io.shardfence.transfer;
 
-/** The kinds of background bytes. Each may flow at the pacer's whole rate, so that a node can relay what it receives. */
+/** The kinds of background bytes, each of which has its own {@link TokenBucket}. */
 public enum Direction {
     INBOUND,
     OUTBOUND,
-    /** Work that does not cross the network, such as an export. The operator's rate limit does not apply to it. */
+    /** Reads of the node's disk. */
     LOCAL
 }

@@ -1,159 +1,96 @@
 package io.shardfence.transfer;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.env.TableFiles;
+import io.shardfence.protocol.env.IncomingTable;
 import io.shardfence.protocol.wire.PieceRequest;
-import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TablePiece;
 import io.shardfence.protocol.wire.TableWatch;
 import io.shardfence.protocol.wire.TransferMessage;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains one file for its fetches: receives and verifies it. It requests only bytes that the source is known to
- * have, so no request occupies a window while it waits for another transfer, and chains cannot deadlock.
+ * Receives and verifies one file. It requests only bytes that the source is known to have, so no request occupies a window
+ * while it waits for another transfer, and chains cannot deadlock.
  */
 final class Download {
     /** A source keeps its turn for this long without progress, plus a timeout, because a chain starts concurrently. */
     static final long GRACE_MS = 600;
 
     static final long GIVE_UP_MS = 10_000;
+    static final long WATCH_INTERVAL_MS = 250;
 
-    private static final long WATCH_INTERVAL_MS = 250;
-
-    private enum Phase {
-        NEW,
-        RECEIVING,
-        VERIFYING,
-        ENDED
-    }
+    final long id;
+    /** A relayed file precedes one from its donor, because its source keeps only recent bytes in memory. */
+    final int priority;
 
     private final TransferContext context;
     private final Downloads downloads;
-    private final TableFiles files;
-    private final TableFile table;
-    private final long id;
-    private final List<Fetch> fetches = new ArrayList<>();
-    private final SourceSelector sources = new SourceSelector();
-    /** The sources of the bytes appended so far. */
-    private final Set<Integer> suppliers = new LinkedHashSet<>();
+    private final Fetch fetch;
+    private final IncomingTable file;
+    private final long byteCount;
+    private final SourceSelector sources;
 
-    private @Nullable PieceBuffer buffer;
-    private Phase phase = Phase.NEW;
-    private boolean urgent;
+    private PieceBuffer buffer;
     private long appendedByteCount;
     private long lastWatchMs;
     private long lastRequestMs = Long.MIN_VALUE;
+
     /** The last time at which the current source was chosen, supplied a piece, or was not the cause of the wait. */
     private long lastTurnProgressMs;
+
     /** The same for any source. */
     private long lastProgressMs;
 
-    Download(TransferContext context, Downloads downloads, TableFile table) {
+    Download(
+            TransferContext context,
+            Downloads downloads,
+            Fetch fetch,
+            IncomingTable file,
+            List<Integer> nodes,
+            boolean restoresReplica) {
         this.context = context;
         this.downloads = downloads;
-        this.table = table;
-        files = context.files();
-        id = table.getId();
+        this.fetch = fetch;
+        this.file = file;
+        priority = restoresReplica ? 2 : nodes.size() > 1 ? 1 : 0;
+        id = file.getTable().getId();
+        byteCount = file.getTable().getByteCount();
+        sources = new SourceSelector(nodes);
+        buffer = new PieceBuffer(downloads.getWindow(sources.getCurrent()));
     }
 
-    Fetch addFetch(FetchListener listener) {
-        Fetch fetch = new Fetch(this, listener);
-        fetches.add(fetch);
-        return fetch;
+    void start() {
+        recordProgress();
+        sendWatches();
     }
 
-    void removeFetch(Fetch fetch) {
-        if (fetches.remove(fetch) && fetches.isEmpty()) {
-            end();
-        }
-    }
-
-    void setSources(List<Integer> nodes) {
-        int previous = sources.getCurrent();
-        sources.setSources(
-                nodes.stream().filter(node -> node != context.env().nodeId()).toList());
-        if (sources.getCurrent() != previous) {
-            beginTurn();
-        }
-        if (phase == Phase.RECEIVING) {
-            sendWatches();
-        }
-    }
-
-    boolean isUrgent() {
-        return urgent;
-    }
-
-    void setUrgent() {
-        urgent = true;
-    }
-
-    long getReceivedByteCount() {
-        return Math.max(appendedByteCount, files.getReadableByteCount(id));
+    int getSource() {
+        return sources.getCurrent();
     }
 
     Fetch.WaitReason getWaitReason() {
-        if (phase != Phase.RECEIVING || appendedByteCount == table.getByteCount() || downloads.isDiskBehind()) {
-            return Fetch.WaitReason.DISK;
-        }
-        return switch (context.pacer().getLimit(Direction.INBOUND)) {
-            case USER_LATENCY -> Fetch.WaitReason.USER_LATENCY;
-            case OPERATOR_RATE -> Fetch.WaitReason.OPERATOR_RATE;
-            case NONE -> isUsable(sources.getCurrent()) ? Fetch.WaitReason.NETWORK : Fetch.WaitReason.SOURCE;
-        };
+        return fetch.waitReason;
     }
 
-    /** Takes the next step that the file's state requires. */
-    void advance() {
-        if (phase == Phase.ENDED) {
-            return;
-        }
-        if (files.has(id)) {
-            finish(FetchListener::onFetched);
-        } else if (files.isStored(id)) {
-            verifyFile();
-        } else {
-            beginReceiving();
-        }
+    /** Returns whether the source has bytes that were not requested yet. */
+    boolean hasPieceToRequest() {
+        return getUnrequestedByteCount() > 0;
     }
 
-    /** Returns whether {@link #requestPiece} may be called. */
-    boolean canRequestPiece() {
-        int source = sources.getCurrent();
-        return phase == Phase.RECEIVING
-                && getRequestedByteCount() < Math.min(table.getByteCount(), sources.getReadableByteCount(source))
-                && downloads.admitPiece(source);
-    }
-
-    /** Requests up to {@code maxBytes}, and returns how many. */
-    int requestPiece(int maxBytes) {
-        int source = sources.getCurrent();
-        PeerWindow window = downloads.getWindow(source);
-        long offset = getRequestedByteCount();
-        long availableBytes = Math.min(table.getByteCount(), sources.getReadableByteCount(source)) - offset;
+    /** Returns how many bytes it requested. */
+    int requestPiece() {
+        PeerWindow window = downloads.getWindow(getSource());
+        int maxBytes = Math.min(window.getPieceBytes(), downloads.getMaxPieceBytes());
         PieceRequest request = PieceRequest.newBuilder()
                 .setTableId(id)
-                .setOffset(offset)
-                .setByteCount((int) Math.min(availableBytes, Math.min(maxBytes, window.getPieceBytes())))
-                .setSendTimeMs(context.getNowMs())
-                .setUrgent(urgent)
+                .setOffset(appendedByteCount + buffer.getByteCount())
+                .setByteCount((int) Math.min(getUnrequestedByteCount(), maxBytes))
+                .setSendTimeUs(context.getNowUs())
                 .build();
-        if (urgent) {
-            context.pacer().recordUrgentWork();
-        }
-        if (buffer == null) {
-            buffer = new PieceBuffer(window);
-        }
         buffer.addRequest(request);
         window.onRequest(request);
-        lastRequestMs = request.getSendTimeMs();
-        context.send(source, TransferMessage.newBuilder().setPieceRequest(request));
+        lastRequestMs = context.getNowMs();
+        context.send(getSource(), TransferMessage.newBuilder().setPieceRequest(request));
         return request.getByteCount();
     }
 
@@ -162,71 +99,79 @@ final class Download {
     }
 
     long getBufferedByteCount() {
-        return buffer == null ? 0 : buffer.getByteCount();
+        return buffer.getByteCount();
     }
 
     void onStatus(int peer, long readableByteCount) {
-        boolean lostFile = readableByteCount < 0 && sources.getReadableByteCount(peer) >= 0;
         sources.onStatus(peer, readableByteCount);
-        if (lostFile && peer == sources.getCurrent()) {
+        if (readableByteCount < 0 && peer == getSource()) {
             clearBuffer();
         }
         selectSource();
     }
 
     void onPiece(int peer, TablePiece piece) {
-        PieceBuffer pieces = buffer;
-        if (pieces == null
-                || peer != sources.getCurrent()
-                || !pieces.addPiece(piece.getRequest().getOffset(), piece.getData())
-                || !checkFileExists()) {
+        if (peer != getSource() || !buffer.addPiece(piece.getRequest().getOffset(), piece.getData())) {
             return;
         }
         recordProgress();
-        for (ByteString data; (data = pieces.takePiece(appendedByteCount)) != null; ) {
-            int byteCount = data.size();
-            suppliers.add(peer);
-            appendedByteCount += byteCount;
-            downloads.addWritingBytes(byteCount);
-            files.append(id, data, written -> onAppended(byteCount, written));
+        for (ByteString data; (data = buffer.takePiece(appendedByteCount)) != null; ) {
+            appendedByteCount += data.size();
+            downloads.appendPiece(file, data);
+        }
+        fetch.receivedByteCount = appendedByteCount;
+        if (appendedByteCount == byteCount) {
+            file.verify(verdict -> context.thread().execute(() -> onVerdict(verdict)));
         }
     }
 
     void onTick() {
-        if (phase != Phase.RECEIVING || !checkFileExists()) {
+        if (appendedByteCount == byteCount) {
+            fetch.waitReason = Fetch.WaitReason.DISK;
             return;
         }
         long nowMs = context.getNowMs();
-        if (appendedByteCount == table.getByteCount()
-                || (getBufferedByteCount() == 0 && isUsable(sources.getCurrent()))) {
+        fetch.waitReason = isUsable(getSource()) ? downloads.findLimit(getSource()) : Fetch.WaitReason.SOURCE;
+        if (buffer.getByteCount() == 0 && isUsable(getSource())) {
             recordProgress();
         }
         if (nowMs - lastWatchMs >= WATCH_INTERVAL_MS) {
             sendWatches();
         }
         selectSource();
-        if (nowMs - lastProgressMs >= (sources.areAllMissingOrCorrupt() ? getGraceMs() : GIVE_UP_MS)) {
-            context.hitProbe(TransferProbe.FETCH_UNAVAILABLE);
-            finish(FetchListener::onUnavailable);
-        } else if (buffer != null) {
-            for (PieceRequest request : buffer.renewRequests(nowMs)) {
-                context.hitProbe(TransferProbe.PIECE_REQUESTED_AGAIN);
-                context.send(sources.getCurrent(), TransferMessage.newBuilder().setPieceRequest(request));
-            }
+        if (nowMs - lastProgressMs >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
+            downloads.remove(id);
+            fetch.reportUnavailable();
+            return;
+        }
+        for (PieceRequest request : buffer.renewRequests(context.getNowUs())) {
+            context.hitProbe(TransferProbe.PIECE_REQUESTED_AGAIN);
+            context.send(getSource(), TransferMessage.newBuilder().setPieceRequest(request));
         }
     }
 
     void selectSource() {
-        int source = sources.getCurrent();
-        boolean abandoned = sources.isCorrupt(source)
-                || downloads.isSuspected(source)
-                || context.getNowMs() - lastTurnProgressMs >= getGraceMs();
-        if (phase == Phase.RECEIVING && abandoned && sources.advance(this::isUsable)) {
+        boolean abandoned =
+                downloads.isSuspected(getSource()) || context.getNowMs() - lastTurnProgressMs >= getGraceMs();
+        if (abandoned && sources.advance(this::isUsable)) {
             if (appendedByteCount > 0) {
                 context.hitProbe(TransferProbe.FETCH_RESUMED_AT_OTHER_SOURCE);
             }
-            beginTurn();
+            clearBuffer();
+            lastTurnProgressMs = context.getNowMs();
+            sendWatches();
         }
+    }
+
+    void clearBuffer() {
+        buffer.clear();
+        buffer = new PieceBuffer(downloads.getWindow(getSource()));
+    }
+
+    private long getUnrequestedByteCount() {
+        return Math.min(byteCount, sources.getReadableByteCount(getSource()))
+                - appendedByteCount
+                - buffer.getByteCount();
     }
 
     private boolean isUsable(int source) {
@@ -234,30 +179,7 @@ final class Download {
     }
 
     private long getGraceMs() {
-        return GRACE_MS + downloads.getWindow(sources.getCurrent()).getTimeoutMs();
-    }
-
-    private long getRequestedByteCount() {
-        return appendedByteCount + getBufferedByteCount();
-    }
-
-    private void beginReceiving() {
-        if (!files.create(table, true)) {
-            finishWithoutSpace();
-            return;
-        }
-        phase = Phase.RECEIVING;
-        appendedByteCount = 0;
-        suppliers.clear();
-        recordProgress();
-        sendWatches();
-        selectSource();
-        downloads.onFileChanged(id);
-    }
-
-    private void beginTurn() {
-        clearBuffer();
-        lastTurnProgressMs = context.getNowMs();
+        return GRACE_MS + downloads.getWindow(getSource()).getTimeoutMs();
     }
 
     private void recordProgress() {
@@ -267,89 +189,29 @@ final class Download {
 
     private void sendWatches() {
         lastWatchMs = context.getNowMs();
-        TableWatch watch = TableWatch.newBuilder()
-                .setTableId(id)
-                .setSendTimeMs(lastWatchMs)
-                .build();
-        for (int source : sources.getSources()) {
+        for (int source : sources.nodes) {
             downloads.expectReply(source);
+            TableWatch.Builder watch = TableWatch.newBuilder()
+                    .setTableId(id)
+                    .setSendTimeUs(context.getNowUs())
+                    .setSubscribes(source == getSource());
             context.send(source, TransferMessage.newBuilder().setWatch(watch));
         }
     }
 
-    /** Ends the download if its file was deleted, by its owner or after a failed read. */
-    private boolean checkFileExists() {
-        boolean exists = files.getReadableByteCount(id) >= 0;
-        if (!exists) {
-            finish(FetchListener::onUnavailable);
-        }
-        return exists;
-    }
-
-    private void onAppended(int byteCount, boolean written) {
-        downloads.addWritingBytes(-byteCount);
-        if (phase != Phase.RECEIVING) {
+    private void onVerdict(IncomingTable.Verdict verdict) {
+        if (!downloads.contains(this)) {
             return;
         }
-        downloads.onFileChanged(id);
-        if (!written) {
-            finishWithoutSpace();
-        } else if (files.isStored(id)) {
-            verifyFile();
-        }
-    }
-
-    private void verifyFile() {
-        phase = Phase.VERIFYING;
-        files.verify(id, valid -> {
-            if (!valid && phase != Phase.ENDED) {
-                blameSuppliers();
-            }
-            advance();
-        });
-    }
-
-    /** With several suppliers the faulty one is unknown, and the next attempt or their own verification finds it. */
-    private void blameSuppliers() {
-        context.hitProbe(TransferProbe.FETCHED_FILE_CORRUPT);
-        downloads.corruptFileCount++;
-        for (int supplier : suppliers) {
-            context.send(supplier, TransferMessage.newBuilder().setCorruptTableId(id));
-            if (suppliers.size() == 1) {
-                sources.markCorrupt(supplier);
-            }
-        }
-    }
-
-    private void finishWithoutSpace() {
-        context.hitProbe(TransferProbe.FETCH_WITHOUT_SPACE);
-        finish(FetchListener::onNoSpace);
-    }
-
-    /** A listener may cancel the other fetches, or begin a new download of the file. */
-    private void finish(Consumer<FetchListener> outcome) {
-        end();
-        while (!fetches.isEmpty()) {
-            outcome.accept(fetches.remove(0).listener);
-        }
-    }
-
-    private void end() {
-        if (phase == Phase.ENDED) {
-            return;
-        }
-        if ((phase == Phase.RECEIVING || phase == Phase.VERIFYING) && !files.has(id)) {
-            files.deleteTemporary(id);
-        }
-        phase = Phase.ENDED;
-        clearBuffer();
         downloads.remove(id);
-    }
-
-    private void clearBuffer() {
-        if (buffer != null) {
-            buffer.clear();
-            buffer = null;
+        switch (verdict) {
+            case INTACT -> fetch.reportFetched(file);
+            case WRITE_FAILED -> fetch.reportNoSpace();
+            case CORRUPT -> {
+                context.hitProbe(TransferProbe.FETCHED_FILE_CORRUPT);
+                downloads.countCorruptFile();
+                fetch.reportUnavailable();
+            }
         }
     }
 }

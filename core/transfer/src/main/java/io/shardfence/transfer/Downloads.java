@@ -1,7 +1,9 @@
 package io.shardfence.transfer;
 
-import io.shardfence.protocol.env.Scheduler;
-import io.shardfence.protocol.wire.TableFile;
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.IncomingTable;
+import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.TablePiece;
 import io.shardfence.protocol.wire.TableStatus;
 import java.util.LinkedHashMap;
@@ -11,68 +13,82 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the inbound rate, the memory and the windows among a node's downloads. Urgent ones and then the oldest go first, so that files finish
- * one after another. The others still get a piece now and then, so that the next node of a chain sees that they are not stuck.
+ * Shares the inbound rate, the memory and the windows among a node's downloads. Those of a higher priority go first, and
+ * then the oldest, so that files finish one after another. The others still get a piece now and then, so that the next
+ * node of a chain sees that they are not stuck.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the transfer thread writes the counters.
 final class Downloads {
-    /** Requested and not yet appended: enough for 200 MiB/s at a round trip of 200 ms. */
-    static final long MAX_BUFFERED_BYTES = 48 << 20;
     /** No piece is requested while this many wait for the disk. */
     static final int MAX_WRITING_PIECE_COUNT = 8;
 
-    private static final long MAX_TURN_INTERVAL_MS = 200;
-    private static final long NOT_WAITING = Long.MAX_VALUE;
+    /** Requested and not yet appended: enough for 200 MiB/s at a round trip of 200 ms. */
+    private static final long MAX_BUFFERED_BYTES = 48 << 20;
 
-    long corruptFileCount;
+    /** Under the operator's rate, pieces are small enough to arrive this often. */
+    private static final int MIN_PIECES_PER_SECOND = 50;
+
+    volatile long corruptFileCount;
+    volatile long receivedByteCount;
+
+    /** Whether this thread waits for a processor, which looks like a slow link from here. */
+    boolean lacksProcessor;
 
     private final TransferContext context;
     private final LongConsumer fileListener;
+    private final DeferredTask requestTask;
     private final Map<Long, Download> downloads = new LinkedHashMap<>();
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
-    private Scheduler.@Nullable Cancellable grant;
-    private Scheduler.@Nullable Cancellable spacingTimer;
-    private long writingBytes;
-    private long receivedByteCount;
+    private int writingPieceCount;
+    private long inboundTicket;
+    private long timerDueMs = Long.MIN_VALUE;
 
-    /** {@code fileListener} receives the id of each file that has been created, has grown or is gone. */
+    /** {@code fileListener} receives the id of each file that has grown. */
     Downloads(TransferContext context, LongConsumer fileListener) {
         this.context = context;
         this.fileListener = fileListener;
+        requestTask = new DeferredTask(context.getScheduler(), this::requestPieces);
     }
 
-    Fetch addFetch(TableFile table, List<Integer> sources, FetchListener listener) {
-        Download download = downloads.get(table.getId());
-        if (download == null) {
-            download = new Download(context, this, table);
-            downloads.put(table.getId(), download);
-            context.env().scheduler().defer(download::advance);
+    void add(Download download) {
+        if (downloads.putIfAbsent(download.id, download) != null) {
+            throw new IllegalStateException(
+                    "table file " + Long.toHexString(download.id) + " is already being fetched");
         }
-        download.setSources(sources);
-        return download.addFetch(listener);
+        download.start();
     }
 
     void remove(long id) {
-        downloads.remove(id);
-        onFileChanged(id);
-        requestGrant();
+        Download download = downloads.remove(id);
+        if (download != null) {
+            download.clearBuffer();
+            requestTask.request();
+        }
+    }
+
+    void countCorruptFile() { corruptFileCount++; }
+
+boolean contains(Download download) {
+        return download.equals(downloads.get(download.id));
     }
 
     List<Download> getAll() {
         return List.copyOf(downloads.values());
     }
 
-    long getReceivedByteCount() {
-        return receivedByteCount;
-    }
-
     PeerWindow getWindow(int peer) {
         return getPeer(peer).window;
     }
 
+    int getMaxPieceBytes() {
+        return (int) Math.min(
+                context.files().getMaxPieceBytes(),
+                Math.ceil(context.pacer().inbound.getRate() / MIN_PIECES_PER_SECOND));
+    }
+
     /** Returns whether {@code peer} has disconnected, or left a message unanswered, since it was last heard. */
     boolean isSuspected(int peer) {
-        Peer state = getPeer(peer);
-        return context.getNowMs() >= state.replyDeadlineMs;
+        return context.getNowMs() >= getPeer(peer).replyDeadlineMs;
     }
 
     void expectReply(int peer) {
@@ -81,46 +97,56 @@ final class Downloads {
                 Math.min(state.replyDeadlineMs, context.getNowMs() + Download.GRACE_MS + state.window.getTimeoutMs());
     }
 
-    boolean isDiskBehind() {
-        return writingBytes
-                >= (long) MAX_WRITING_PIECE_COUNT
-                        * PeerWindow.alignPieceBytes(context.pacer().getMaxPieceBytes());
+    /** Returns what keeps the bytes that {@code source} has from arriving faster. */
+    Fetch.WaitReason findLimit(int source) {
+        if (writingPieceCount >= MAX_WRITING_PIECE_COUNT / 2) {
+            return Fetch.WaitReason.DISK;
+        } else if (context.pacer().inbound.isDelaying()) {
+            return Fetch.WaitReason.OPERATOR_RATE;
+        } else if (getPeer(source).holdsRequests) {
+            return Fetch.WaitReason.SOURCE;
+        }
+        return lacksProcessor ? Fetch.WaitReason.PROCESSOR : Fetch.WaitReason.NETWORK;
     }
 
-    void addWritingBytes(long byteCount) {
-        writingBytes += byteCount;
-        requestGrant();
-    }
-
-    void onFileChanged(long id) {
-        fileListener.accept(id);
+    void appendPiece(IncomingTable file, ByteString piece) {
+        writingPieceCount++;
+        file.append(
+                piece,
+                () -> context.thread().execute(() -> {
+                    writingPieceCount--;
+                    requestTask.request();
+                }));
+        fileListener.accept(file.getTable().getId());
     }
 
     void onStatus(int peer, TableStatus status) {
-        long nowMs = context.getNowMs();
-        getPeer(peer).replyDeadlineMs = NOT_WAITING;
+        long nowUs = context.getNowUs();
+        getPeer(peer).replyDeadlineMs = Long.MAX_VALUE;
         Download download = downloads.get(status.getTableId());
         if (download != null) {
-            if (status.hasEchoTimeMs() && isPlausibleSendTime(status.getEchoTimeMs())) {
-                getWindow(peer).recordRoundTrip(nowMs - status.getEchoTimeMs(), nowMs);
+            if (status.hasEchoTimeUs() && isPlausibleSendTime(status.getEchoTimeUs())) {
+                getWindow(peer).recordRoundTrip(nowUs - status.getEchoTimeUs(), nowUs);
             }
             download.onStatus(peer, status.getReadableByteCount());
-            requestGrant();
+            requestTask.request();
         }
     }
 
     void onPiece(int peer, TablePiece piece) {
-        getPeer(peer).replyDeadlineMs = NOT_WAITING;
-        context.pacer().budget.onSourceBudget(piece.getDelayBudgetMs(), context.getNowMs());
+        Peer state = getPeer(peer);
+        state.replyDeadlineMs = Long.MAX_VALUE;
         receivedByteCount += piece.getData().size();
         Download download = downloads.get(piece.getRequest().getTableId());
         if (download != null) {
-            long sendTimeMs = piece.getRequest().getSendTimeMs();
-            if (isPlausibleSendTime(sendTimeMs)) {
-                getWindow(peer).onPiece(piece, context.pacer().getDelayBudgetMs(), context.getNowMs());
+            long sendTimeUs = piece.getRequest().getSendTimeUs();
+            if (isPlausibleSendTime(sendTimeUs)) {
+                long nowUs = context.getNowUs();
+                state.holdsRequests = piece.getHoldTimeUs() > (nowUs - sendTimeUs) / 2;
+                state.window.onPiece(piece, context.pacer().getBudgetUs(), nowUs);
             }
             download.onPiece(peer, piece);
-            requestGrant();
+            requestTask.request();
         }
     }
 
@@ -129,70 +155,58 @@ final class Downloads {
         if (state != null) {
             state.replyDeadlineMs = context.getNowMs();
             downloads.values().forEach(Download::selectSource);
-            requestGrant();
+            requestTask.request();
         }
     }
 
     void onTick() {
-        getAll().forEach(Download::onTick);
-        requestGrant();
+        if (!downloads.isEmpty()) {
+            getAll().forEach(Download::onTick);
+            requestTask.request();
+        }
     }
 
     /** A reply may answer an earlier process, whose clock had another origin. */
-    private boolean isPlausibleSendTime(long sendTimeMs) {
-        long ageMs = context.getNowMs() - sendTimeMs;
-        return ageMs >= 0 && ageMs < Download.GIVE_UP_MS;
+    private boolean isPlausibleSendTime(long sendTimeUs) {
+        long ageUs = context.getNowUs() - sendTimeUs;
+        return ageUs >= 0 && ageUs < Download.GIVE_UP_MS * 1000;
     }
 
-    /** Returns whether the window of {@code peer} admits a piece now. If only time is lacking, the requests resume later. */
-    boolean admitPiece(int peer) {
-        PeerWindow window = getWindow(peer);
-        if (!window.hasRoom()) {
-            return false;
-        }
-        long delayMs = window.getSpacingDelayMs(context.getNowMs());
-        if (delayMs > 0 && spacingTimer == null) {
-            spacingTimer = context.env().scheduler().schedule(delayMs, () -> {
-                spacingTimer = null;
-                requestGrant();
-            });
-        }
-        return delayMs == 0;
-    }
-
-    private void requestGrant() {
-        if (grant == null && findNextDownload() != null) {
-            grant = context.pacer().acquire(Direction.INBOUND, 0, this::requestPiece);
-        }
-    }
-
-    private void requestPiece() {
-        grant = null;
-        Download download = findNextDownload();
-        if (download != null) {
-            Pacer pacer = context.pacer();
-            int maxBytes = PeerWindow.alignPieceBytes(pacer.getMaxPieceBytes());
-            pacer.charge(
-                    Direction.INBOUND,
-                    download.requestPiece(Math.min(maxBytes, context.files().getMaxPieceBytes())));
-            requestGrant();
+    private void requestPieces() {
+        TokenBucket inbound = context.pacer().inbound;
+        for (Download download;
+                (download = findNextDownload()) != null
+                        && checkDue((inbound.getDelayUs(inboundTicket) + 999) / 1000); ) {
+            int byteCount = download.requestPiece();
+            inboundTicket = inbound.charge(byteCount) + byteCount;
         }
     }
 
     private @Nullable Download findNextDownload() {
         long bufferedBytes = 0;
-        long overdueMs = context.getNowMs() - MAX_TURN_INTERVAL_MS;
+        long overdueMs = context.getNowMs() - Download.WATCH_INTERVAL_MS;
         Download next = null;
         for (Download download : downloads.values()) {
             bufferedBytes += download.getBufferedByteCount();
             boolean precedes = next == null
                     || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs())
-                    || (download.isUrgent() && !next.isUrgent() && next.getLastRequestMs() >= overdueMs);
-            if (precedes && download.canRequestPiece()) {
-                next = download;
+                    || (download.priority > next.priority && next.getLastRequestMs() >= overdueMs);
+            if (precedes && download.hasPieceToRequest()) {
+                PeerWindow window = getWindow(download.getSource());
+                next = window.hasRoom() && checkDue(window.getSpacingDelayMs(context.getNowUs())) ? download : next;
             }
         }
-        return bufferedBytes >= MAX_BUFFERED_BYTES || isDiskBehind() ? null : next;
+        return bufferedBytes >= MAX_BUFFERED_BYTES || writingPieceCount >= MAX_WRITING_PIECE_COUNT ? null : next;
+    }
+
+    /** Returns whether {@code delayMs} is 0. Otherwise the requests resume after it. */
+    private boolean checkDue(long delayMs) {
+        long nowMs = context.getNowMs();
+        if (delayMs > 0 && (timerDueMs <= nowMs || nowMs + delayMs < timerDueMs)) {
+            timerDueMs = nowMs + delayMs;
+            context.getScheduler().schedule(delayMs, requestTask::request);
+        }
+        return delayMs == 0;
     }
 
     private Peer getPeer(int peer) {
@@ -201,6 +215,9 @@ final class Downloads {
 
     private static final class Peer {
         final PeerWindow window = new PeerWindow();
-        long replyDeadlineMs = NOT_WAITING;
+        long replyDeadlineMs = Long.MAX_VALUE;
+
+        /** Whether the last piece waited longer at the peer than on the way. */
+        boolean holdsRequests;
     }
 }

@@ -1,49 +1,95 @@
 package io.shardfence.transfer;
 
+import io.shardfence.protocol.env.IncomingTable;
+import io.shardfence.protocol.env.TableFiles;
+import io.shardfence.protocol.wire.TableFile;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One caller's interest in a table file. Fetches of the same file share the transfer. */
+/** The logic thread's handle of a {@link Download}. Only its start and its outcome pass between the threads. */
 public final class Fetch {
-    final FetchListener listener;
+    volatile long receivedByteCount;
+    volatile WaitReason waitReason = WaitReason.SOURCE;
 
-    private final Download download;
+    private final TransferContext context;
+    private final Downloads downloads;
+    private final TableFile table;
+    private final FetchListener listener;
+    private boolean ended;
 
     /** What a fetch is waiting for. */
     public enum WaitReason {
-        /** No source has the next bytes yet, or none answers. */
+        /** No source has the next bytes yet, none answers, or the source holds the requests back. */
         SOURCE,
-        /** The link, or the source's own pacer or disk. */
         NETWORK,
         DISK,
-        USER_LATENCY,
+        PROCESSOR,
         OPERATOR_RATE
     }
 
-    Fetch(Download download, FetchListener listener) {
-        this.download = download;
+    Fetch(TransferContext context, Downloads downloads, TableFile table, FetchListener listener) {
+        this.context = context;
+        this.downloads = downloads;
+        this.table = table;
         this.listener = listener;
     }
 
-    /** Suppresses the listener. The last fetch discards a file that is incomplete; a complete one is the caller's to delete. */
+    /** Suppresses the listener and deletes the file, unless the listener has been called. */
     public void cancel() {
-        download.removeFetch(this);
-    }
-
-    /** Replaces the sources, and keeps the bytes received so far. */
-    public void setSources(List<Integer> sources) {
-        download.setSources(sources);
-    }
-
-    /** Raises the minimum rate here and at the source, for a file that restores a replica. The operator's limit stays. */
-    public void setUrgent() {
-        download.setUrgent();
+        if (!ended) {
+            ended = true;
+            context.files().delete(table.getId());
+            context.thread().execute(() -> downloads.remove(table.getId()));
+        }
     }
 
     public long getReceivedByteCount() {
-        return download.getReceivedByteCount();
+        return receivedByteCount;
     }
 
     public WaitReason getWaitReason() {
-        return download.getWaitReason();
+        return waitReason;
+    }
+
+    void start(List<Integer> sources, boolean restoresReplica) {
+        IncomingTable file = context.files().create(table, restoresReplica);
+        context.thread().execute(() -> {
+            if (file == null) {
+                reportNoSpace();
+            } else {
+                downloads.add(new Download(context, downloads, this, file, sources, restoresReplica));
+            }
+        });
+    }
+
+    void reportFetched(IncomingTable file) {
+        reportOutcome(file, FetchListener::onUnavailable);
+    }
+
+    void reportUnavailable() {
+        context.hitProbe(TransferProbe.FETCH_UNAVAILABLE);
+        reportOutcome(null, FetchListener::onUnavailable);
+    }
+
+    void reportNoSpace() {
+        context.hitProbe(TransferProbe.FETCH_WITHOUT_SPACE);
+        reportOutcome(null, FetchListener::onNoSpace);
+    }
+
+    private void reportOutcome(@Nullable IncomingTable intactFile, Consumer<FetchListener> onFailure) {
+        context.thread().runOnLogicThread(() -> {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            TableFiles files = context.files();
+            if (intactFile != null && files.markVerified(intactFile)) {
+                listener.onFetched();
+            } else {
+                files.delete(table.getId());
+                onFailure.accept(listener);
+            }
+        });
     }
 }

@@ -6,141 +6,129 @@ import io.shardfence.protocol.wire.TablePiece;
 
 /**
  * The bytes that may be in flight from one peer. Pieces share the link's queue with users' messages, whatever the
- * connection, so the window follows that queue's delay: a piece's round trip, less the shortest recent one.
+ * connection, so the window keeps that queue's delay at the latency budget. The delay is a piece's round trip, less the
+ * shortest recent one.
  */
 final class PeerWindow {
-    /** Every piece but a file's last is a multiple of this, which suits direct I/O. */
-    static final int MIN_PIECE_BYTES = 4 << 10;
-
+    private static final int MIN_PIECE_BYTES = 4 << 10;
     private static final int MIN_PIECES_PER_WINDOW = 4;
-    private static final long MIN_WINDOW_BYTES = 2 * MIN_PIECE_BYTES;
-    /** The first window is what a link of 4 Mbit/s holds. */
-    private static final long INITIAL_BYTES_PER_MS = 512;
-    /** A round's least delay is the standing queue, if it has enough samples to see past jitter. */
-    private static final int ROUND_SAMPLE_COUNT = 6;
+
+    /** A round's least delay is the standing queue, if the round outlasts the waits of threads for a processor. */
+    private static final long MIN_ROUND_US = 50_000;
+
+    private static final int MIN_ROUND_SAMPLE_COUNT = 6;
+
+    /** Bursts leave the queue empty in between, so a round's mean is limited too: to this multiple of what its least may be. */
+    private static final double MAX_MEAN_DELAY_FACTOR = 2;
+
     /** A longer queue adds no throughput. */
-    private static final double MAX_TARGET_DELAY_MS = 12;
+    private static final long MAX_TARGET_DELAY_US = 25_000;
 
-    private static final double TARGET_BUDGET_FRACTION = 0.75;
-    private static final double CAPACITY_FRACTION = 1;
-    private static final double SPACING_GAIN = 1.1;
-    private static final double MAX_BURST_MS = 2;
-    private static final double IN_USE_FRACTION = 0.8;
-    private static final double UNUSED_DECAY_FACTOR = 0.9;
-
-    private static final long BASE_DELAY_PERIOD_MS = 10_000;
-    /** Above the pacer's pause and TCP's shortest retransmission timeout. */
+    /** Above TCP's shortest retransmission timeout. */
     private static final long MIN_TIMEOUT_MS = 400;
-
-    private static final double SMOOTHING_WEIGHT = 0.125;
 
     long inFlightBytes;
 
-    private final RecentMinimum recentDelaysMs = new RecentMinimum(BASE_DELAY_PERIOD_MS);
-    private final PeakThroughput capacity = new PeakThroughput();
-    private long baseDelayMs;
-    private double windowBytes = MIN_WINDOW_BYTES;
-    private double targetDelayMs = MAX_TARGET_DELAY_MS;
-    private double smoothedRoundTripMs;
-    private long roundStartMs = Long.MIN_VALUE;
-    private int roundSampleCount;
-    private long roundMinDelayMs = Long.MAX_VALUE;
-    private long roundMinHoldMs = Long.MAX_VALUE;
-    private boolean roundWasUsed;
-    private double nextRequestMs = Double.NEGATIVE_INFINITY;
-    private boolean measured;
+    private final RecentMinimum recentDelaysUs = new RecentMinimum();
+    private long baseDelayUs;
+    private long targetDelayUs = MAX_TARGET_DELAY_US;
+    private double windowBytes = 16 * MIN_PIECE_BYTES;
+    private double smoothedRoundTripUs;
+    private long nextRequestUs;
     private boolean slowStart = true;
+    private Round round = new Round(0);
 
-    long getWindowBytes() {
-        return (long) windowBytes;
-    }
-
-    /** A piece's own transmission is part of its delay, and takes at most half of the target. */
+    /** A piece's own transmission is part of its delay, so on a long link the window has many. */
     int getPieceBytes() {
-        double pieceCount = Math.max(MIN_PIECES_PER_WINDOW, 2 * (baseDelayMs + targetDelayMs) / targetDelayMs);
-        return alignPieceBytes((long) (windowBytes / pieceCount));
-    }
-
-    static int alignPieceBytes(long byteCount) {
-        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(1, byteCount / MIN_PIECE_BYTES) * MIN_PIECE_BYTES);
+        double pieceCount = Math.max(MIN_PIECES_PER_WINDOW, (double) baseDelayUs / targetDelayUs);
+        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, windowBytes / pieceCount));
     }
 
     boolean hasRoom() {
-        return inFlightBytes + getPieceBytes() <= windowBytes;
+        return inFlightBytes + getPieceBytes() / 2.0 <= windowBytes;
     }
 
     /** Requests are spread over the round trip, or on a long link a whole window would enter the queue at once. */
-    long getSpacingDelayMs(long nowMs) {
-        return (long) Math.max(0, nextRequestMs - nowMs - MAX_BURST_MS);
+    long getSpacingDelayMs(long nowUs) {
+        return Math.max(0, (nextRequestUs - nowUs) / 1000 - 1);
     }
 
-    /** Only a window that is in use grows, or it would admit a burst later. */
     void onRequest(PieceRequest request) {
-        roundWasUsed |= isInUse();
-        double spacingMs = baseDelayMs * (request.getByteCount() / windowBytes) / (slowStart ? 2 : SPACING_GAIN);
-        nextRequestMs = Math.max(nextRequestMs, (double) request.getSendTimeMs()) + spacingMs;
+        round.filledWindow |= isNearlyFull();
+        double spacingUs = baseDelayUs * (request.getByteCount() / windowBytes) / (slowStart ? 2 : 1);
+        nextRequestUs = Math.max(nextRequestUs, request.getSendTimeUs()) + (long) spacingUs;
     }
 
     long getTimeoutMs() {
-        return MIN_TIMEOUT_MS + (long) (3 * smoothedRoundTripMs);
+        return MIN_TIMEOUT_MS + (long) (3 * smoothedRoundTripUs / 1000);
     }
 
-    void recordRoundTrip(long roundTripMs, long nowMs) {
-        recentDelaysMs.addValue(roundTripMs, nowMs);
-        baseDelayMs = recentDelaysMs.getMinimum(nowMs);
-        if (!measured) {
-            measured = true;
-            smoothedRoundTripMs = (double) roundTripMs;
-            windowBytes += INITIAL_BYTES_PER_MS * (double) Math.min(roundTripMs, MIN_TIMEOUT_MS / 2);
-        }
-        smoothedRoundTripMs += SMOOTHING_WEIGHT * (roundTripMs - smoothedRoundTripMs);
+    void recordRoundTrip(long roundTripUs, long nowUs) {
+        baseDelayUs = recentDelaysUs.addValue(roundTripUs, nowUs / 1000);
+        smoothedRoundTripUs += (roundTripUs - smoothedRoundTripUs) / (smoothedRoundTripUs == 0 ? 1 : 8);
     }
 
-    void onPiece(TablePiece piece, int delayBudgetMs, long nowMs) {
-        long sendTimeMs = piece.getRequest().getSendTimeMs();
-        long delayMs = Math.max(0, nowMs - sendTimeMs - piece.getHoldTimeMs());
-        recordRoundTrip(delayMs, nowMs);
-        targetDelayMs = delayBudgetMs == DelayBudget.NONE
-                ? MAX_TARGET_DELAY_MS
-                : Math.min(MAX_TARGET_DELAY_MS, TARGET_BUDGET_FRACTION * delayBudgetMs);
-        double allowedDelayMs = baseDelayMs + targetDelayMs;
-        if (slowStart && roundWasUsed && Math.max(delayMs, piece.getHoldTimeMs()) <= allowedDelayMs) {
+    void onPiece(TablePiece piece, long budgetUs, long nowUs) {
+        long sendTimeUs = piece.getRequest().getSendTimeUs();
+        long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
+        recordRoundTrip(delayUs, nowUs);
+        targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs);
+        long allowedDelayUs = baseDelayUs + targetDelayUs;
+        if (slowStart
+                && round.filledWindow
+                && inFlightBytes >= windowBytes / 4
+                && Math.max(delayUs, piece.getHoldTimeUs()) <= allowedDelayUs) {
             windowBytes += piece.getData().size();
         }
-        capacity.addBytes(piece.getData().size(), baseDelayMs, nowMs);
-        if (sendTimeMs < roundStartMs) {
+        if (sendTimeUs < round.startUs) {
             return;
         }
-        roundMinDelayMs = Math.min(roundMinDelayMs, delayMs);
-        roundMinHoldMs = Math.min(roundMinHoldMs, piece.getHoldTimeMs());
-        if (++roundSampleCount >= ROUND_SAMPLE_COUNT) {
-            resizeWindow(allowedDelayMs, capacity.getBytesPerMs(nowMs));
-            roundStartMs = nowMs;
-            roundSampleCount = 0;
-            roundMinDelayMs = Long.MAX_VALUE;
-            roundMinHoldMs = Long.MAX_VALUE;
-            roundWasUsed = isInUse();
+        round.addSample(delayUs, piece.getHoldTimeUs());
+        if (round.sampleCount >= MIN_ROUND_SAMPLE_COUNT && nowUs - round.startUs >= MIN_ROUND_US) {
+            resizeWindow(allowedDelayUs);
+            round = new Round(nowUs);
         }
     }
 
-    private boolean isInUse() {
-        return inFlightBytes + getPieceBytes() > IN_USE_FRACTION * windowBytes;
+    private boolean isNearlyFull() {
+        return inFlightBytes + getPieceBytes() > 0.8 * windowBytes;
     }
 
-    /** Moves the window halfway to the size at which the same throughput would see {@code allowedDelayMs}. */
-    private void resizeWindow(double allowedDelayMs, long capacityBytesPerMs) {
-        double factor = Math.sqrt((allowedDelayMs + 1) / (double) (roundMinDelayMs + 1));
+    /**
+     * Moves the window halfway to the size at which the same throughput would see {@code allowedDelayUs}. It grows only while
+     * it is the limit, or it would admit a burst later.
+     */
+    private void resizeWindow(long allowedDelayUs) {
+        double meanDelayUs = (double) round.totalDelayUs / round.sampleCount;
+        double factor =
+                Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR));
         slowStart &= factor >= 1;
-        if (roundMinHoldMs > MIN_TIMEOUT_MS) {
+        if (round.minHoldUs > MIN_TIMEOUT_MS * 1000) {
             factor = 0;
-        } else if (!roundWasUsed) {
-            factor = Math.min(factor, UNUSED_DECAY_FACTOR);
-        } else if (slowStart || roundMinHoldMs > allowedDelayMs) {
+        } else if (!round.filledWindow || round.minHoldUs > allowedDelayUs) {
             factor = Math.min(factor, 1);
         }
-        // Delay at a window that the link is known to carry in time is not a queue: busy machines delay threads as
-        // long.
-        double minBytes = Math.max(MIN_WINDOW_BYTES, CAPACITY_FRACTION * capacityBytesPerMs * allowedDelayMs);
-        windowBytes = Math.max(minBytes, windowBytes * Math.max(0.5, Math.min(2, factor)));
+        windowBytes = Math.max(2 * MIN_PIECE_BYTES, windowBytes * Math.max(0.5, Math.min(2, factor)));
+    }
+
+    /** The pieces that were requested since the window was last resized. */
+    private static final class Round {
+        final long startUs;
+        int sampleCount;
+        long minDelayUs = Long.MAX_VALUE;
+        long totalDelayUs;
+        long minHoldUs = Long.MAX_VALUE;
+        boolean filledWindow;
+
+        Round(long startUs) {
+            this.startUs = startUs;
+        }
+
+        void addSample(long delayUs, long holdUs) {
+            sampleCount++;
+            minDelayUs = Math.min(minDelayUs, delayUs);
+            totalDelayUs += delayUs;
+            minHoldUs = Math.min(minHoldUs, holdUs);
+        }
     }
 }

@@ -53,12 +53,12 @@ final class PieceBuffer {
         return slot.data;
     }
 
-    /** Returns the requests that have timed out, with {@code nowMs} as their send time. */
-    List<PieceRequest> renewRequests(long nowMs) {
+    /** Returns the requests that have timed out, with {@code nowUs} as their send time. */
+    List<PieceRequest> renewRequests(long nowUs) {
         List<PieceRequest> requests = new ArrayList<>();
         for (Slot slot : slots.values()) {
-            if (slot.data == null && nowMs - slot.request.getSendTimeMs() >= window.getTimeoutMs()) {
-                slot.request = slot.request.toBuilder().setSendTimeMs(nowMs).build();
+            if (slot.data == null && nowUs - slot.request.getSendTimeUs() >= window.getTimeoutMs() * 1000) {
+                slot.request = slot.request.toBuilder().setSendTimeUs(nowUs).build();
                 requests.add(slot.request);
             }
         }

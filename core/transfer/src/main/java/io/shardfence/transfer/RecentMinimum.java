@@ -2,32 +2,20 @@ package io.shardfence.transfer;
 
 /** The least value of the present period and the previous one. */
 final class RecentMinimum {
-    static final long NONE = Long.MAX_VALUE;
+    private static final long PERIOD_MS = 10_000;
 
-    private final long periodMs;
     private long periodEndMs = Long.MIN_VALUE;
-    private long minimum = NONE;
-    private long previousMinimum = NONE;
+    private long minimum = Long.MAX_VALUE;
+    private long previousMinimum = Long.MAX_VALUE;
 
-    RecentMinimum(long periodMs) {
-        this.periodMs = periodMs;
-    }
-
-    void addValue(long value, long nowMs) {
-        expireValues(nowMs);
-        minimum = Math.min(minimum, value);
-    }
-
-    long getMinimum(long nowMs) {
-        expireValues(nowMs);
-        return Math.min(minimum, previousMinimum);
-    }
-
-    private void expireValues(long nowMs) {
+    /** Returns the least recent value, {@code value} included. */
+    long addValue(long value, long nowMs) {
         if (nowMs >= periodEndMs) {
-            previousMinimum = nowMs < periodEndMs + periodMs ? minimum : NONE;
-            minimum = NONE;
-            periodEndMs = nowMs + periodMs;
+            previousMinimum = nowMs < periodEndMs + PERIOD_MS ? minimum : Long.MAX_VALUE;
+            minimum = Long.MAX_VALUE;
+            periodEndMs = nowMs + PERIOD_MS;
         }
+        minimum = Math.min(minimum, value);
+        return Math.min(minimum, previousMinimum);
     }
 }

@@ -1,7 +1,7 @@
 package io.shardfence.transfer;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.ReadableTable;
 import io.shardfence.protocol.wire.PieceRequest;
 import io.shardfence.protocol.wire.TablePiece;
 import io.shardfence.protocol.wire.TableStatus;
@@ -15,64 +15,52 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the files that this node holds or is receiving. What it drops at a limit, the requester asks for again. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the transfer thread writes the counter.
 final class TableServer {
-    private static final long WATCH_LIFETIME_MS = 1_000;
-    private static final int MAX_WATCHED_TABLE_COUNT = 4_096;
-    private static final int MAX_PENDING_REQUEST_COUNT = 4_096;
+    /** Of watched files, and of requests that wait. */
+    private static final int MAX_ENTRY_COUNT = 4_096;
+
     private static final long MAX_READING_BYTES = 4 << 20;
 
+    volatile long sentByteCount;
+
     private final TransferContext context;
+
     /** For each file, the time until which each peer watches it. */
     private final Map<Long, Map<Integer, Long>> watches = new LinkedHashMap<>();
 
     private final ArrayDeque<PendingRequest> queue = new ArrayDeque<>();
+
     /** The requests that are queued or being read. */
     private final Set<PieceKey> pendingKeys = new LinkedHashSet<>();
 
-    private final Set<Long> verifyingIds = new LinkedHashSet<>();
-    private Scheduler.@Nullable Cancellable grant;
+    private boolean awaitsGrant;
     private long readingBytes;
-    private long sentByteCount;
 
     TableServer(TransferContext context) {
         this.context = context;
     }
 
-    long getSentByteCount() {
-        return sentByteCount;
-    }
-
     void onWatch(int peer, TableWatch watch) {
         long id = watch.getTableId();
-        if (!context.files().isStored(id) && watches.size() < MAX_WATCHED_TABLE_COUNT) {
+        if (watch.getSubscribes() && watches.size() < MAX_ENTRY_COUNT) {
             watches.computeIfAbsent(id, unused -> new LinkedHashMap<>())
-                    .put(peer, context.getNowMs() + WATCH_LIFETIME_MS);
+                    .put(peer, context.getNowMs() + 4 * Download.WATCH_INTERVAL_MS);
         }
-        context.send(
-                peer, TransferMessage.newBuilder().setStatus(createStatus(id).setEchoTimeMs(watch.getSendTimeMs())));
+        sendStatus(peer, createStatus(id).setEchoTimeUs(watch.getSendTimeUs()));
     }
 
     void notifyWatchers(long id) {
-        watches.getOrDefault(id, Map.of()).keySet().forEach(peer -> sendStatus(peer, id));
-    }
-
-    void onPieceRequest(int peer, PieceRequest request) {
-        PendingRequest pending = new PendingRequest(peer, request, context.getNowMs());
-        if (checkReadable(pending)
-                && pendingKeys.size() < MAX_PENDING_REQUEST_COUNT
-                && pendingKeys.add(pending.getKey())) {
-            if (request.getUrgent()) {
-                context.pacer().recordUrgentWork();
-            }
-            queue.add(pending);
-            requestGrant();
+        for (int peer : watches.getOrDefault(id, Map.of()).keySet()) {
+            sendStatus(peer, createStatus(id));
         }
     }
 
-    /** Verifies the file again, which deletes it if the fault is here. */
-    void onCorruptionReport(long id) {
-        if (context.files().isStored(id) && verifyingIds.add(id)) {
-            context.files().verify(id, valid -> verifyingIds.remove(id));
+    void onPieceRequest(int peer, PieceRequest request) {
+        PendingRequest pending = new PendingRequest(peer, request, context.getNowUs());
+        if (pendingKeys.size() < MAX_ENTRY_COUNT && pendingKeys.add(pending.getKey())) {
+            queue.add(pending);
+            requestGrant();
         }
     }
 
@@ -83,26 +71,35 @@ final class TableServer {
     }
 
     private void requestGrant() {
-        if (grant == null && !queue.isEmpty() && readingBytes < MAX_READING_BYTES) {
-            grant = context.pacer().acquireForPiece(this::readNextPiece);
+        if (!awaitsGrant && !queue.isEmpty() && readingBytes < MAX_READING_BYTES) {
+            awaitsGrant = true;
+            Grant.request(context.getScheduler(), context.pacer().outbound, 0, this::readNextPiece);
         }
     }
 
+    /** Answers with the file's status if the requested bytes are not here. */
     private void readNextPiece() {
-        grant = null;
+        awaitsGrant = false;
         PendingRequest pending = queue.remove();
         PieceRequest request = pending.request();
-        if (checkReadable(pending)) {
-            context.pacer().charge(Direction.OUTBOUND, request.getByteCount());
+        ReadableTable file = context.files().findReadable(request.getTableId());
+        if (file != null
+                && request.getOffset() >= 0
+                && request.getByteCount() > 0
+                && request.getByteCount() <= context.files().getMaxPieceBytes()
+                && request.getOffset() <= file.getReadableByteCount() - request.getByteCount()) {
+            if (file.getReadableByteCount() < file.getTable().getByteCount()) {
+                context.hitProbe(TransferProbe.PIECE_RELAYED_BEFORE_FILE_COMPLETE);
+            }
+            context.pacer().outbound.charge(request.getByteCount());
             readingBytes += request.getByteCount();
-            context.files()
-                    .read(
-                            request.getTableId(),
-                            request.getOffset(),
-                            request.getByteCount(),
-                            data -> sendPiece(pending, data));
+            file.read(
+                    request.getOffset(),
+                    request.getByteCount(),
+                    data -> context.thread().execute(() -> sendPiece(pending, data)));
         } else {
             pendingKeys.remove(pending.getKey());
+            sendStatus(pending.peer(), createStatus(request.getTableId()));
         }
         requestGrant();
     }
@@ -113,48 +110,31 @@ final class TableServer {
         readingBytes -= request.getByteCount();
         requestGrant();
         if (data == null) {
-            sendStatus(pending.peer(), request.getTableId());
+            sendStatus(pending.peer(), createStatus(request.getTableId()).setReadableByteCount(-1));
             return;
-        }
-        if (!context.files().isStored(request.getTableId())) {
-            context.hitProbe(TransferProbe.PIECE_RELAYED_BEFORE_FILE_COMPLETE);
         }
         sentByteCount += data.size();
         TablePiece.Builder piece = TablePiece.newBuilder()
                 .setRequest(request)
-                .setHoldTimeMs(context.getNowMs() - pending.arrivalMs())
-                .setDelayBudgetMs(context.pacer().budget.getGroupMs())
+                .setHoldTimeUs(context.getNowUs() - pending.arrivalUs())
                 .setData(data);
         context.send(pending.peer(), TransferMessage.newBuilder().setPiece(piece));
     }
 
-    /** Answers with the file's status if the requested bytes are not here. */
-    private boolean checkReadable(PendingRequest pending) {
-        PieceRequest request = pending.request();
-        boolean readable = request.getOffset() >= 0
-                && request.getByteCount() > 0
-                && request.getByteCount() <= context.files().getMaxPieceBytes()
-                && request.getOffset()
-                        <= context.files().getReadableByteCount(request.getTableId()) - request.getByteCount();
-        if (!readable) {
-            sendStatus(pending.peer(), request.getTableId());
-        }
-        return readable;
-    }
-
-    private void sendStatus(int peer, long id) {
-        context.send(peer, TransferMessage.newBuilder().setStatus(createStatus(id)));
+    private void sendStatus(int peer, TableStatus.Builder status) {
+        context.send(peer, TransferMessage.newBuilder().setStatus(status));
     }
 
     private TableStatus.Builder createStatus(long id) {
+        ReadableTable file = context.files().findReadable(id);
         return TableStatus.newBuilder()
                 .setTableId(id)
-                .setReadableByteCount(context.files().getReadableByteCount(id));
+                .setReadableByteCount(file == null ? -1 : file.getReadableByteCount());
     }
 
     private record PieceKey(int peer, long tableId, long offset, int byteCount) {}
 
-    private record PendingRequest(int peer, PieceRequest request, long arrivalMs) {
+    private record PendingRequest(int peer, PieceRequest request, long arrivalUs) {
         PieceKey getKey() {
             return new PieceKey(peer, request.getTableId(), request.getOffset(), request.getByteCount());
         }

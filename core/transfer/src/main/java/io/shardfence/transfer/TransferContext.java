@@ -1,26 +1,36 @@
 package io.shardfence.transfer;
 
-import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.TableFiles;
+import io.shardfence.protocol.env.TransferThread;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TransferMessage;
 
-/** The services that all transfers of a node share. */
-record TransferContext(Environment env, TableFiles files, Pacer pacer) {
+/** The services of the code that runs on a node's transfer thread. */
+record TransferContext(TransferThread thread, TableFiles files, Pacer pacer) {
+    Scheduler getScheduler() {
+        return thread.getEnvironment().scheduler();
+    }
+
     long getNowMs() {
-        return env.scheduler().getNowMs();
+        return getScheduler().getNowMs();
+    }
+
+    long getNowUs() {
+        return getScheduler().getNowUs();
     }
 
     void send(int peer, TransferMessage.Builder message) {
-        env.network()
+        thread.getEnvironment()
+                .network()
                 .send(
                         peer,
-                        message.hasDelayBudgetMs() ? Lane.CONTROL : Lane.TABLE,
+                        Lane.TABLE,
                         Envelope.newBuilder().setTransfer(message).build());
     }
 
     void hitProbe(TransferProbe probe) {
-        env.tracer().hitProbe(probe);
+        thread.getEnvironment().tracer().hitProbe(probe);
     }
 }

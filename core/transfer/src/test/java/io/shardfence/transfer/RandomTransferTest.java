@@ -51,7 +51,7 @@ class RandomTransferTest {
             replicas = Stream.generate(cluster::addNode).limit(3).toList();
             for (int count = 0; count < 3; count++) {
                 ByteString bytes = cluster.createBytes(1 + random.nextInt(300_000));
-                TableFile table = donor.files.addFile(bytes);
+                TableFile table = donor.files.addExport(bytes);
                 replicas.forEach(node -> goals.add(new Goal(node, table, bytes)));
             }
         }
@@ -80,7 +80,7 @@ class RandomTransferTest {
             for (Node node : replicas) {
                 assertThat(node.files.listIds()).isEmpty();
                 assertThat(node.files.getReservedByteCount()).isZero();
-                assertThat(node.transfers.getWaitReasons()).isEmpty();
+                assertThat(node.transfers.getStatistics().waits()).isEmpty();
             }
         }
 

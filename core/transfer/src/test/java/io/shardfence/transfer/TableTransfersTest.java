@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.transfer.TransferCluster.Node;
 import io.shardfence.transfer.TransferCluster.Outcome;
@@ -26,7 +27,7 @@ class TableTransfersTest {
     private final Node second = cluster.addNode();
     private final Node third = cluster.addNode();
     private final ByteString bytes = cluster.createBytes(FILE_BYTES);
-    private final TableFile table = donor.files.addFile(bytes);
+    private final TableFile table = donor.files.addExport(bytes);
 
     TableTransfersTest() {
         cluster.network.setDefaultProfile(LinkProfile.LAN.withBytesPerSecond(LINK_RATE));
@@ -44,7 +45,7 @@ class TableTransfersTest {
         assertFetched(second, middle);
         assertFetched(third, last);
         assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(1_150);
-        assertThat(List.of(donor, first, second)).allMatch(node -> node.transfers.getSentByteCount() == FILE_BYTES);
+        assertThat(List.of(donor, first, second)).allMatch(node -> node.getSentByteCount() == FILE_BYTES);
     }
 
     @Test
@@ -59,26 +60,23 @@ class TableTransfersTest {
     }
 
     @Test
-    void localExportIsAdoptedAndOutlivesTheDonorsDelete() {
+    void fileFetchedFromTheLocalExportOutlivesIt() {
         assertFetched(donor, donor.fetch(table, donor));
-        donor.files.retain(table.getId());
-        donor.files.deleteTemporary(table.getId());
+
+        donor.files.deleteExport(table.getId());
 
         assertThat(donor.files.has(table.getId())).isTrue();
     }
 
     @Test
-    void fetchesOfOneFileShareTheTransfer() {
+    void fetchMayFollowACancelledOneAtOnce() {
         Result cancelled = first.fetch(table, donor);
-        Result earlier = first.fetch(table, donor);
-        earlier.awaitBytes(FILE_BYTES / 2);
-        Result later = first.fetch(table, donor);
+        cancelled.awaitBytes(FILE_BYTES / 2);
+
         cancelled.fetch.cancel();
 
-        assertFetched(first, earlier);
-        assertFetched(first, later);
+        assertFetched(first, first.fetch(table, donor));
         assertThat(cancelled.outcome).isEqualTo(Outcome.PENDING);
-        assertThat(donor.transfers.getSentByteCount()).isEqualTo(FILE_BYTES);
     }
 
     @Test
@@ -103,7 +101,7 @@ class TableTransfersTest {
         first.process.crash();
 
         assertFetched(second, result);
-        assertThat(second.transfers.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
+        assertThat(second.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
         assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(1_150);
     }
 
@@ -112,7 +110,7 @@ class TableTransfersTest {
         first.process.powerOff();
         assertFetched(second, second.fetch(table, first, donor));
         long startMs = cluster.scheduler.getNowMs();
-        TableFile smallTable = donor.files.addFile(cluster.createBytes(100));
+        TableFile smallTable = donor.files.addExport(cluster.createBytes(100));
 
         assertThat(second.fetch(smallTable, first, donor).await()).isEqualTo(Outcome.FETCHED);
         assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(20);
@@ -130,7 +128,7 @@ class TableTransfersTest {
         first.fetch(table, donor);
 
         assertFetched(second, result);
-        assertThat(second.transfers.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
+        assertThat(second.getReceivedByteCount()).isLessThan(FILE_BYTES * 11L / 10);
     }
 
     @Test
@@ -144,12 +142,21 @@ class TableTransfersTest {
 
     @ParameterizedTest
     @EnumSource(Damage.class)
-    void damagedSourceIsAbandonedAndDeletesItsFile(Damage damage) {
+    void damagedSourceNeverYieldsAVerifiedFile(Damage damage) {
+        assertFetched(first, first.fetch(table, donor));
+        first.files.damageFile(table.getId(), damage);
+
+        assertThat(second.fetch(table, first).await()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(second.files.listIds()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOST", "TORN"})
+    void sourceThatCannotReadItsFileIsAbandoned(Damage damage) {
         assertFetched(first, first.fetch(table, donor));
         first.files.damageFile(table.getId(), damage);
 
         assertFetched(second, second.fetch(table, first, donor));
-        assertThat(first.files.isStored(table.getId())).isFalse();
     }
 
     @ParameterizedTest
@@ -169,7 +176,7 @@ class TableTransfersTest {
         Result tail = second.fetch(table, first, donor);
 
         assertThat(List.of(head.await(), tail.await())).containsOnly(Outcome.UNAVAILABLE);
-        assertThat(List.of(donor, first, second)).noneMatch(node -> node.files.isStored(table.getId()));
+        assertThat(List.of(first, second)).allMatch(node -> node.files.listIds().isEmpty());
     }
 
     @Test
@@ -188,7 +195,7 @@ class TableTransfersTest {
     void fullDiskRefusesTheFetchOrEndsIt() {
         first.disk.setCapacity(0);
         assertThat(first.fetch(table, donor).await()).isEqualTo(Outcome.NO_SPACE);
-        assertThat(donor.transfers.getSentByteCount()).isZero();
+        assertThat(donor.getSentByteCount()).isZero();
 
         Result result = second.fetch(table, donor);
         result.awaitBytes(FILE_BYTES / 2);
@@ -199,26 +206,26 @@ class TableTransfersTest {
 
     @Test
     void stalledDiskStopsTheRequestsWithoutEndingTheFetch() {
-        TableFile largeTable = donor.files.addFile(cluster.createBytes(4 * FILE_BYTES));
+        TableFile largeTable = donor.files.addExport(cluster.createBytes(4 * FILE_BYTES));
         first.disk.stall(2 * Download.GIVE_UP_MS);
         Result result = first.fetch(largeTable, donor);
         cluster.scheduler.runFor(Download.GIVE_UP_MS + 1_000);
 
         assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.DISK);
-        assertThat(first.transfers.getReceivedByteCount())
+        assertThat(first.getReceivedByteCount())
                 .isLessThan(Downloads.MAX_WRITING_PIECE_COUNT * Limits.MAX_PIECE_BYTES + (1 << 20));
         assertThat(result.await()).isEqualTo(Outcome.FETCHED);
     }
 
     @Test
     void rateLimitCapsTheBytesIntoANode() {
-        TableFile otherTable = second.files.addFile(cluster.createBytes(FILE_BYTES));
+        TableFile otherTable = second.files.addExport(cluster.createBytes(FILE_BYTES));
         first.pacer.setRateLimit(1 << 20);
         Result result = first.fetch(table, donor);
         first.fetch(otherTable, second);
         cluster.scheduler.runFor(4_000);
 
-        assertThat(first.transfers.getReceivedByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
+        assertThat(first.getReceivedByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
         assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.OPERATOR_RATE);
     }
 
@@ -228,30 +235,51 @@ class TableTransfersTest {
         List<Result> results = List.of(first.fetch(table, donor), second.fetch(table, donor));
         cluster.scheduler.runFor(4_000);
 
-        assertThat(donor.transfers.getSentByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
+        assertThat(donor.getSentByteCount()).isBetween((4L << 20) * 99 / 100, (4L << 20) * 101 / 100);
         assertThat(results).allMatch(result -> result.await() == Outcome.FETCHED);
-        assertThat(donor.transfers.getSentByteCount()).isEqualTo(2L * FILE_BYTES);
+        assertThat(donor.getSentByteCount()).isEqualTo(2L * FILE_BYTES);
+    }
+
+    @Test
+    void windowFillsALinkWithALongRoundTrip() {
+        cluster.network.setDefaultProfile(
+                LinkProfile.LAN.withBytesPerSecond(LINK_RATE).withDelayUs(100_000, 100_500));
+        Result result = first.fetch(donor.files.addExport(cluster.createBytes(10 * FILE_BYTES)), donor);
+        cluster.scheduler.runFor(4_000);
+        long startByteCount = result.fetch.getReceivedByteCount();
+
+        cluster.scheduler.runFor(4_000);
+
+        assertThat(result.fetch.getReceivedByteCount() - startByteCount).isGreaterThan(4 * LINK_RATE * 8 / 10);
+    }
+
+    @Test
+    void snapshotFileOvertakesAnEarlierCopy() {
+        Result copy = first.fetch(donor.files.addExport(cluster.createBytes(FILE_BYTES)), donor);
+        copy.awaitBytes(FILE_BYTES / 4);
+        Result snapshot = cluster.new Result();
+
+        first.transfers.fetchSnapshotTable(table, donor.id, snapshot);
+
+        assertFetched(first, snapshot);
+        assertThat(copy.fetch.getReceivedByteCount()).isLessThan(FILE_BYTES / 3);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void urgentFetchKeepsItsRateWhileLatencyRisesAtBothEnds(boolean urgent) {
-        cluster.network.setDefaultProfile(LinkProfile.LAN);
-        for (Node node : List.of(donor, first)) {
-            cluster.scheduler.repeat(
-                    1,
-                    () -> node.pacer.recordLatency(
-                            LatencyKind.WRITE, 10 + Math.max(0, cluster.scheduler.getNowMs() - 4_500) / 10));
-        }
-        cluster.scheduler.runFor(4_500);
-        Result result = first.fetch(donor.files.addFile(cluster.createBytes(8 * FILE_BYTES)), donor);
-        if (urgent) {
-            result.fetch.setUrgent();
-        }
-        cluster.scheduler.runFor(2_500);
+    @ValueSource(longs = {3, 12})
+    void windowFillsTheLinkAndKeepsItsQueueNearTheBudget(long budgetMs) {
+        first.pacer.setClusterBudgetUs(1000 * budgetMs);
+        Result result = first.fetch(donor.files.addExport(cluster.createBytes(6 * FILE_BYTES)), donor);
+        result.awaitBytes(FILE_BYTES);
 
-        assertThat(first.pacer.getDecreaseCount()).isPositive();
-        assertThat(result.outcome).isEqualTo(urgent ? Outcome.FETCHED : Outcome.PENDING);
+        long maxQueuedBytes = 0;
+        for (int elapsedMs = 0; elapsedMs < 4_000; elapsedMs++) {
+            cluster.scheduler.runFor(1);
+            maxQueuedBytes = Math.max(maxQueuedBytes, cluster.network.getQueuedBytes(donor.id, first.id, Lane.TABLE));
+        }
+
+        assertThat(result.fetch.getReceivedByteCount() - FILE_BYTES).isGreaterThan(4 * LINK_RATE * 9 / 10);
+        assertThat(1000 * maxQueuedBytes / LINK_RATE).isBetween(budgetMs / 2, budgetMs * 3 / 2);
     }
 
     private void assertFetched(Node node, Result result) {

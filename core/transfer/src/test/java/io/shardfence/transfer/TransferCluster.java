@@ -9,9 +9,7 @@ import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeTableFiles;
-import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Tracer;
-import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TableFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +54,7 @@ final class TransferCluster implements Tracer {
         probes.add(probe);
     }
 
-    final class Node implements Endpoint {
+    final class Node {
         final int id;
         final FakeDisk disk = new FakeDisk(scheduler);
         FakeProcess process;
@@ -74,9 +72,9 @@ final class TransferCluster implements Tracer {
             FakePort port = network.connect(id, process);
             files = new FakeTableFiles(process, disk);
             pacer = new Pacer(process);
-            transfers = new TableTransfers(port.createEnvironment(TransferCluster.this), files, pacer, List::of);
-            port.addEndpoint(this);
-            pacer.start();
+            transfers = new TableTransfers(
+                    port.createEnvironment(TransferCluster.this).transferThread(), files, pacer);
+            pacer.start(rate -> {});
             transfers.start();
         }
 
@@ -92,14 +90,12 @@ final class TransferCluster implements Tracer {
             return result;
         }
 
-        @Override
-        public void onMessage(int peer, Envelope message) {
-            transfers.onMessage(peer, message.getTransfer());
+        long getSentByteCount() {
+            return transfers.getStatistics().sentByteCount();
         }
 
-        @Override
-        public void onDisconnect(int peer) {
-            transfers.onDisconnect(peer);
+        long getReceivedByteCount() {
+            return transfers.getStatistics().receivedByteCount();
         }
     }
 

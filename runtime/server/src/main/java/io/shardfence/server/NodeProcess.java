@@ -26,8 +26,6 @@ import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.BackgroundWork;
-import io.shardfence.transfer.LatencyKind;
-import io.shardfence.transfer.Pacer;
 import io.shardfence.transport.EventLoopRuntime;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
@@ -166,8 +164,7 @@ public final class NodeProcess {
                     env, logStore, stateStore, savedRows, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
             server.setTopologyListener(client::setTopology);
             server.setBackupWorkers(workersFactory.apply(runtime));
-            Pacer pacer = server.getRaftHost().getPacer();
-            client.setWriteLatencyListener(latencyMs -> pacer.recordLatency(LatencyKind.ROUTED_WRITE, latencyMs));
+
             runtime.addEndpoint(server);
             server.start();
             return new NodeContext(

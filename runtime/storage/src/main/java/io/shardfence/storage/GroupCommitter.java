@@ -6,6 +6,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public final class GroupCommitter<B> implements AutoCloseable {
     private final Consumer<List<B>> committer;
     private final Executor logicExecutor;
     private final Thread thread = new Thread(this::runThread, "shardfence-log");
+    private volatile LongConsumer commitListener = durationUs -> {};
     private volatile boolean closed;
 
     /** {@code committer} writes and syncs a non-empty list of batches, or throws. */
@@ -26,6 +28,10 @@ public final class GroupCommitter<B> implements AutoCloseable {
         this.logicExecutor = logicExecutor;
         thread.setDaemon(true);
         thread.start();
+    }
+
+    public void setCommitListener(LongConsumer listener) {
+        commitListener = listener;
     }
 
     /** With a null {@code batch}, the callback only waits for the earlier batches. */
@@ -71,7 +77,9 @@ public final class GroupCommitter<B> implements AutoCloseable {
             }
         }
         if (!batches.isEmpty()) {
+            long startNs = System.nanoTime();
             committer.accept(batches);
+            commitListener.accept((System.nanoTime() - startNs) / 1000);
         }
         if (!callbacks.isEmpty() && !closed) {
             logicExecutor.execute(() -> callbacks.forEach(Runnable::run));

@@ -2,12 +2,17 @@ package io.shardfence.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
+import io.shardfence.storage.table.DiskTableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +111,7 @@ class StateStoreContractTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"fake", "rocksdb"})
-    void exportEndsWhereTheTablePrefixChangesAndCanBeIngestedTwice(String name) {
+    void exportEndsWhereTheTablePrefixChangesAndCanBeIngestedTwice(String name) throws IOException {
         byte[] firstKey = {1, 0, 0, 0, 0, 0, 0, 0, 0, 1};
         byte[] secondKey = {1, 0, 0, 0, 0, 0, 0, 0, 0, 2};
         byte[] otherPrefixKey = {1, 0, 0, 0, 0, 1, 0, 0, 0, 0};
@@ -119,17 +124,21 @@ class StateStoreContractTest {
                         binding,
                         onExport -> snapshot.exportTable(List.of(ALL_KEYS), 1, new byte[] {2}, 1_000, onExport));
             }
-            store.ingestTable(export.table().getId());
+            store.ingestTable(LocalTransfer.receiveExport(store, export));
             store.ingestTable(export.table().getId());
 
             assertThat(export.nextKey()).isEqualTo(otherPrefixKey);
             List<byte[]> values = new ArrayList<>();
             store.scan(new byte[] {2}, new byte[] {3}, (key, value) -> values.add(value));
             assertThat(values).containsExactly(firstKey, secondKey);
-            Boolean intact = waitForResult(
-                    binding,
-                    onResult -> store.getTableFiles().verify(export.table().getId(), onResult));
-            assertThat(intact).isTrue();
+            if (store.getTableFiles() instanceof DiskTableFiles files) {
+                ByteBuffer bytes = ByteBuffer.wrap(
+                        Files.readAllBytes(files.getPath(export.table().getId())));
+                assertThat(new TableChecksum()
+                                .update(bytes)
+                                .toTableFile(export.table().getId()))
+                        .isEqualTo(export.table());
+            }
         }
     }
 

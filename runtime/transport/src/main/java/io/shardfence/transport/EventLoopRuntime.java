@@ -50,8 +50,9 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
         sockets = nodeId == 0 ? SocketBudget.createUnlimited() : new SocketBudget(DescriptorLimits.readProcessLimits());
         Function<Boolean, PeerNetwork> networkFactory = carriesTables -> {
-            EventLoopGroup group =
-                    Sockets.createEventLoopGroup(carriesTables ? "shardfence-table-loop" : "shardfence-loop");
+            EventLoopGroup group = carriesTables
+                    ? Sockets.createEventLoopGroup("table-loop", Thread.MIN_PRIORITY)
+                    : Sockets.createEventLoopGroup("shardfence-loop", Thread.NORM_PRIORITY);
             groups.add(group);
             EventLoop loop = group.next();
             return new PeerNetwork(
@@ -66,11 +67,16 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         network = networkFactory.apply(false);
         eventLoop = network.getEventLoop();
         scheduler = network.getScheduler();
-        laneRouter = nodeId == 0 ? null : new LaneRouter(network, networkFactory.apply(true));
+        laneRouter = nodeId == 0 ? null : new LaneRouter(nodeId, network, networkFactory.apply(true));
         Network allLanes = laneRouter == null ? network : laneRouter;
         allLanes.setNodes(file.toSpec().getTopology().getNodesList());
         environment = new Environment(
-                nodeId, scheduler, allLanes, new SplittableRandom(new SecureRandom().nextLong()), Tracer.NONE);
+                nodeId,
+                scheduler,
+                allLanes,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                Tracer.NONE,
+                laneRouter);
     }
 
     /** Creates the runtime of a process that is not a node. It knows the addresses in {@code file}. */

@@ -28,8 +28,8 @@ final class EventLoopScheduler implements Scheduler {
     }
 
     @Override
-    public long getNowMs() {
-        return (System.nanoTime() - originNs) / 1_000_000;
+    public long getNowUs() {
+        return (System.nanoTime() - originNs) / 1_000;
     }
 
     @Override

@@ -2,43 +2,32 @@ package io.shardfence.transport;
 
 import io.netty.channel.Channel;
 import io.shardfence.protocol.env.Endpoint;
+import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
+import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.env.TransferThread;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.util.List;
+import java.util.SplittableRandom;
 
-/**
- * A node's network. {@link Lane#TABLE} has its own event loop, so that the logic thread never encodes, encrypts or copies
- * a piece of a table file, and no small message waits while that is done.
- */
-final class LaneRouter implements Network {
+/** Joins a node's two event loops. It is the logic thread's network, and its access to the loop of {@link Lane#TABLE}. */
+final class LaneRouter implements Network, TransferThread {
     private final PeerNetwork mainNetwork;
     private final PeerNetwork tableNetwork;
+    private final Environment tableEnvironment;
 
-    LaneRouter(PeerNetwork mainNetwork, PeerNetwork tableNetwork) {
+    LaneRouter(int nodeId, PeerNetwork mainNetwork, PeerNetwork tableNetwork) {
         this.mainNetwork = mainNetwork;
         this.tableNetwork = tableNetwork;
-        tableNetwork.addEndpoint(new Endpoint() {
-            @Override
-            public void onMessage(int peer, Envelope message) {
-                mainNetwork.execute(() -> mainNetwork.deliverMessage(peer, message));
-            }
-
-            @Override
-            public void onDisconnect(int peer) {
-                mainNetwork.execute(() -> mainNetwork.reportDisconnect(peer));
-            }
-        });
+        tableEnvironment =
+                new Environment(nodeId, tableNetwork.getScheduler(), tableNetwork, new SplittableRandom(), Tracer.NONE);
     }
 
     @Override
     public void send(int peer, Lane lane, Envelope message) {
-        if (lane == Lane.TABLE) {
-            tableNetwork.execute(() -> tableNetwork.send(peer, lane, message));
-        } else {
-            mainNetwork.send(peer, lane, message);
-        }
+        mainNetwork.send(peer, lane, message);
     }
 
     @Override
@@ -50,6 +39,26 @@ final class LaneRouter implements Network {
     public void setNodes(List<NodeInfo> nodes) {
         mainNetwork.setNodes(nodes);
         tableNetwork.execute(() -> tableNetwork.setNodes(nodes));
+    }
+
+    @Override
+    public Environment getEnvironment() {
+        return tableEnvironment;
+    }
+
+    @Override
+    public void addEndpoint(Endpoint endpoint) {
+        tableNetwork.execute(() -> tableNetwork.addEndpoint(endpoint));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tableNetwork.execute(task);
+    }
+
+    @Override
+    public void runOnLogicThread(Runnable task) {
+        mainNetwork.execute(task);
     }
 
     void acceptConnection(Channel channel) {

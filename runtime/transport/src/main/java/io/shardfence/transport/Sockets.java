@@ -48,10 +48,10 @@ final class Sockets {
 
     private Sockets() {}
 
-    static EventLoopGroup createEventLoopGroup(String threadName) {
+    static EventLoopGroup createEventLoopGroup(String threadName, int priority) {
         return new MultiThreadIoEventLoopGroup(
                 1,
-                new DefaultThreadFactory(threadName, true),
+                new DefaultThreadFactory(threadName, true, priority),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 

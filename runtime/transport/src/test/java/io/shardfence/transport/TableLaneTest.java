@@ -43,20 +43,24 @@ class TableLaneTest extends PeerFixture {
     }
 
     @Test
-    void pieceIsSentWhileTheLogicThreadIsBusy() throws Exception {
+    void pieceIsDeliveredWhileBothLogicThreadsAreBusy() throws Exception {
         ClusterFile file = createCluster("a", true);
         TestPeer receiver = startPeer(file, 1);
         TestPeer sender = startSender(file, 2, receiver);
         Envelope piece = createPiece(Limits.MAX_PIECE_BYTES, new Random(1));
 
-        Delivery delivery = sender.runtime.callOnEventLoop(() -> {
-            sender.runtime.getEnvironment().network().send(1, Lane.TABLE, piece);
+        // The logic thread accepts the connection.
+        sender.send(1, Lane.TABLE, piece);
+        takeEvent(receiver.deliveries);
+
+        Delivery delivery = sender.runtime.callOnEventLoop(() -> receiver.runtime.callOnEventLoop(() -> {
+            sender.send(1, Lane.TABLE, piece);
             try {
                 return takeEvent(receiver.deliveries);
             } catch (InterruptedException e) {
                 throw new AssertionError(e);
             }
-        });
+        }));
 
         assertThat(delivery.equals(new Delivery(2, piece))).isTrue();
     }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.TransferThread;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.net.InetSocketAddress;
@@ -32,6 +33,7 @@ final class TestPeer implements Endpoint, AutoCloseable {
                 : EventLoopRuntime.createNode(file, file.nodes().get(nodeId - 1), failures::add);
         runtime.addEndpoint(this);
         if (nodeId != 0) {
+            runtime.getEnvironment().transferThread().addEndpoint(this);
             startListening();
         }
     }
@@ -60,7 +62,12 @@ final class TestPeer implements Endpoint, AutoCloseable {
     }
 
     void send(int peer, Lane lane, Envelope message) {
-        runtime.execute(() -> runtime.getEnvironment().network().send(peer, lane, message));
+        TransferThread thread = runtime.getEnvironment().transferThread();
+        if (lane == Lane.TABLE && thread != null) {
+            thread.execute(() -> thread.getEnvironment().network().send(peer, lane, message));
+        } else {
+            runtime.execute(() -> runtime.getEnvironment().network().send(peer, lane, message));
+        }
     }
 
     static <T> T takeEvent(BlockingQueue<T> events) throws InterruptedException {

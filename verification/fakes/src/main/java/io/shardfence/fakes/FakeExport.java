@@ -1,8 +1,8 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.ExportedFile;
 import io.shardfence.protocol.RowDigest;
-import io.shardfence.protocol.env.ExportedFile;
 import io.shardfence.protocol.wire.TableFile;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.LogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /** A {@link LogStore} on a {@link FakeDisk}. Like the real one, it runs one fsync at a time for all waiting callers. */
@@ -82,6 +83,10 @@ public final class FakeLogStore implements LogStore {
     }
 
     /** The fake never copies entries, so its oldest entry holds all later space. */
+    /** The delay of a fake commit does not depend on other I/O. */
+    @Override
+    public void setCommitListener(LongConsumer listener) {}
+
     @Override
     public void setByteLimit(long byteCount) {}
 

@@ -150,7 +150,7 @@ public final class FakeNetwork {
         scheduleDelivery(sender, receiver, bytes, delayUs);
     }
 
-    long getQueuedBytes(int sender, int receiver, Lane lane) {
+    public long getQueuedBytes(int sender, int receiver, Lane lane) {
         FakeLink link = getLink(sender, receiver);
         return link.getQueuedBytes(getProfile(link), lane, scheduler.getNowUs());
     }

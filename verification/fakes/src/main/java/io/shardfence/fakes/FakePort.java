@@ -18,6 +18,7 @@ public final class FakePort implements Network {
     private final int address;
     private final FakeProcess process;
     private final List<Endpoint> endpoints = new ArrayList<>();
+    private final List<Endpoint> transferEndpoints = new ArrayList<>();
 
     FakePort(FakeNetwork network, int address, FakeProcess process) {
         this.network = network;
@@ -31,7 +32,14 @@ public final class FakePort implements Network {
     }
 
     public Environment createEnvironment(Tracer tracer) {
-        return new Environment(Math.max(0, address), process, this, process.getRandom(), tracer);
+        Environment env = new Environment(Math.max(0, address), process, this, process.getRandom(), tracer);
+        return new Environment(
+                env.nodeId(),
+                process,
+                this,
+                env.random(),
+                tracer,
+                new FakeTransferThread(process, env, transferEndpoints::add));
     }
 
     public FakeProcess getProcess() {
@@ -56,13 +64,15 @@ public final class FakePort implements Network {
     }
 
     void deliverMessage(int sender, Envelope message) {
-        for (int index = 0; index < endpoints.size(); index++) {
-            endpoints.get(index).onMessage(sender, message);
+        List<Endpoint> receivers = message.hasTransfer() ? transferEndpoints : endpoints;
+        for (int index = 0; index < receivers.size(); index++) {
+            receivers.get(index).onMessage(sender, message);
         }
     }
 
     void deliverDisconnect(int peer) {
         endpoints.forEach(endpoint -> endpoint.onDisconnect(peer));
+        transferEndpoints.forEach(endpoint -> endpoint.onDisconnect(peer));
     }
 
     void deliverUnsent(int peer, Envelope message) {

@@ -36,8 +36,8 @@ public final class FakeProcess implements Scheduler {
     }
 
     @Override
-    public long getNowMs() {
-        return clockOriginMs + (scheduler.getNowUs() + getBusyUs()) / 1000;
+    public long getNowUs() {
+        return clockOriginMs * 1000 + scheduler.getNowUs() + getBusyUs();
     }
 
     @Override

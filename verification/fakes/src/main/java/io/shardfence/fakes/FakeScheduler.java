@@ -37,13 +37,9 @@ public final class FakeScheduler implements Scheduler {
         return new FakeProcess(this, createRandom());
     }
 
+    @Override
     public long getNowUs() {
         return nowUs;
-    }
-
-    @Override
-    public long getNowMs() {
-        return nowUs / 1000;
     }
 
     @Override

@@ -24,4 +24,9 @@ final class TableImage {
                 .mapToLong(file -> file.getValue().size())
                 .sum();
     }
+
+    void clear() {
+        contents.clear();
+        ingestedIds.clear();
+    }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.TableFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -79,11 +80,12 @@ class FakeDiskTest {
     void fillingDiskRefusesTablesThenGrowthThenFlushesAndRecoversAfterADeletion() {
         disk.setCapacity(1_000);
         log.append(0, 1, 1, ByteString.copyFrom(new byte[100]));
-        state.getTableFiles().addFile(ByteString.copyFrom(new byte[100]));
-        assertThat(state.getTableFiles().hasSpace(100)).isTrue();
+        TableFile table = state.getTableFiles().addExport(ByteString.copyFrom(new byte[100]));
+        state.getTableFiles().receiveExport(table);
+        assertThat(state.getTableFiles().hasSpace(table, false)).isTrue();
 
         growStateTo(900);
-        assertThat(state.getTableFiles().hasSpace(100)).isFalse();
+        assertThat(state.getTableFiles().hasSpace(table, false)).isFalse();
         assertThat(state.isDiskNearlyFull()).isFalse();
         growStateTo(960);
         assertThat(state.isDiskNearlyFull()).isTrue();
@@ -106,13 +108,10 @@ class FakeDiskTest {
         state.put(KEY, KEY);
         KeyRange range = KeyRange.createClosed(KEY, KEY);
         byte[] newKey = {2};
-        state.openSnapshot(range)
-                .exportTable(
-                        List.of(range),
-                        1,
-                        newKey,
-                        100,
-                        export -> state.ingestTable(export.table().getId()));
+        state.openSnapshot(range).exportTable(List.of(range), 1, newKey, 100, export -> {
+            state.getTableFiles().receiveExport(export.table());
+            state.ingestTable(export.table().getId());
+        });
         scheduler.waitUntil(() -> state.get(newKey) != null, 100);
 
         Stream<String> contents = Stream.generate(() -> new FakeStateStore(disk.copy(), scheduler.createProcess()))

@@ -122,7 +122,7 @@ class FullDiskTest {
     }
 
     @Test
-    void jobNamesADonorThatLacksSpaceForItsSecondTableFile() {
+    void donorNeedsNoDiskSpaceForItsTableFiles() {
         startClusterWithCapacity(8 * CAPACITY_BYTES);
         writeRows(OPERATION_KIND_SET, ROWS_PER_DISK);
         FakeTableFiles files =
@@ -130,10 +130,7 @@ class FullDiskTest {
         beginReshard();
         simulation.waitUntil("the donor exported a file", () -> !files.listIds().isEmpty());
         files.setLacksSpace(true);
-        cluster.getScheduler().runFor(TIMEOUT_MS);
 
-        assertThat(simulation.readJob("job").getWaitingFor()).contains("disk space on the server that leads shard 0");
-        files.setLacksSpace(false);
         waitForCommit();
     }
 

@@ -100,7 +100,6 @@ final class JobThrottle {
                 && !(tracked.catchUpDeferred && tracked.copy.isScanned())
                 && reason != CopyWaitReason.COPY_WAIT_REASON_QUEUED
                 && reason != CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_UNREACHABLE
-                && reason != CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_DISK_FULL
-                && reason != CopyWaitReason.COPY_WAIT_REASON_DONOR_DISK_FULL;
+                && reason != CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_DISK_FULL;
     }
 }

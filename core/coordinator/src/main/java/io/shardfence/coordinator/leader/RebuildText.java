@@ -28,7 +28,7 @@ final class RebuildText {
             case REBUILD_WAIT_SOURCE -> details.add("waiting for a source");
             case REBUILD_WAIT_DISK_SPACE -> details.add("waiting for disk space");
             case REBUILD_WAIT_DISK -> details.add("limited by its disk");
-            case REBUILD_WAIT_USER_LATENCY -> details.add("limited by users' latency");
+            case REBUILD_WAIT_PROCESSOR -> details.add("limited by the processor");
             case REBUILD_WAIT_OPERATOR_RATE -> details.add("limited by --server-rate");
             case REBUILD_WAIT_NETWORK, REBUILD_WAIT_UNSPECIFIED, UNRECOGNIZED -> {}
         }

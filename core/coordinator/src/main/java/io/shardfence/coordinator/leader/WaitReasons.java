@@ -31,7 +31,7 @@ final class WaitReasons {
                         "shard " + recipient + ", which shard " + donor + " cannot reach";
                     case COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT -> explainAbsentMember(recipient);
                     case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> "disk space on shard " + recipient;
-                    case COPY_WAIT_REASON_DONOR_DISK_FULL -> "disk space on the server that leads shard " + donor;
+
                     case COPY_WAIT_REASON_HOT_ROWS ->
                         "rows of shard " + donor
                                 + " that change faster than they are copied; their writes are being slowed";
@@ -65,7 +65,7 @@ final class WaitReasons {
 
     private static int getSeverity(CopyWaitReason reason) {
         return switch (reason) {
-            case COPY_WAIT_REASON_RECIPIENT_DISK_FULL, COPY_WAIT_REASON_DONOR_DISK_FULL -> 4;
+            case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> 4;
             case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE, COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT -> 3;
             case COPY_WAIT_REASON_HOT_ROWS -> 2;
             case COPY_WAIT_REASON_THROTTLED -> 1;

@@ -1,10 +1,26 @@
 package io.shardfence.protocol.env;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Everything but storage that deterministic logic may use. {@code nodeId} is 0 in a client that is not a node. */
-public record Environment(int nodeId, Scheduler scheduler, Network network, RandomGenerator random, Tracer tracer) {
+/**
+ * Everything but storage that deterministic logic may use.
+ *
+ * @param nodeId 0 in a client that is not a node
+ * @param transferThread null except on the logic thread of a node
+ */
+public record Environment(
+        int nodeId,
+        Scheduler scheduler,
+        Network network,
+        RandomGenerator random,
+        Tracer tracer,
+        @Nullable TransferThread transferThread) {
+    public Environment(int nodeId, Scheduler scheduler, Network network, RandomGenerator random, Tracer tracer) {
+        this(nodeId, scheduler, network, random, tracer, null);
+    }
+
     public Environment withNetwork(Network newNetwork) {
-        return new Environment(nodeId, scheduler, newNetwork, random, tracer);
+        return new Environment(nodeId, scheduler, newNetwork, random, tracer, transferThread);
     }
 }

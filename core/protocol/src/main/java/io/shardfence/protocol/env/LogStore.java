@@ -3,6 +3,7 @@ package io.shardfence.protocol.env;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The Raft logs and hard states of all groups of a process, with one group-commit fsync. Writes are buffered and never
@@ -56,6 +57,9 @@ public interface LogStore {
 
     /** Runs {@code onDurable} when all earlier writes are durable, in the order of the calls. A full disk delays it. */
     void sync(Runnable onDurable);
+
+    /** {@code listener} gets the microseconds that the disk took for each commit, on any thread. */
+    void setCommitListener(LongConsumer listener);
 
     /** Returns the first byte of {@code payload}, or 0, by which the start finds the few entries that it must read. */
     static byte getTag(ByteString payload) {

@@ -2,8 +2,12 @@ package io.shardfence.protocol.env;
 
 /** Time and deferred work for logic that runs on one thread. Every task runs on that thread. */
 public interface Scheduler {
-    /** Returns a monotonic time with an arbitrary origin. */
-    long getNowMs();
+    /** Returns a monotonic time with an arbitrary origin. Any thread may call it. */
+    long getNowUs();
+
+    default long getNowMs() {
+        return getNowUs() / 1000;
+    }
 
     /** Returns the wall clock, which may be skewed and may step in either direction. */
     long getWallTimeUs();

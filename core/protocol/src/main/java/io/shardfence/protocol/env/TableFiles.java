@@ -1,54 +1,97 @@
 package io.shardfence.protocol.env;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.TableFile;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table files of a process that are outside its state store: exported or received. All but the
- * inherited ones are temporary, and are deleted at the next start.
- *
- * <p>This class keeps the index, and a subclass does the I/O. Methods and callbacks run on the logic thread. No method
- * waits for the disk, and every callback runs exactly once, after the call has returned.
+ * The index of a process's table files outside its state store: exports, which are in memory, and incoming files, which
+ * are on the disk. Only inherited ones survive a restart. No method waits for the disk, and all but {@link #findReadable} run on the
+ * logic thread.
  */
 public abstract class TableFiles {
-    private final Map<Long, Entry> entries = new LinkedHashMap<>();
+    private final Map<Long, ReadableTable> exports = new LinkedHashMap<>();
+    private final Map<Long, IncomingTable> incoming = new LinkedHashMap<>();
+    private final Set<Long> verifiedIds = new LinkedHashSet<>();
     private final Map<Long, InheritedTable> inheritedTables = new LinkedHashMap<>();
-    private long reservedByteCount;
 
     /** Returns the verified files of data directory 3 that are not deleted yet. */
     public final List<InheritedTable> listInherited() {
         return List.copyOf(inheritedTables.values());
     }
 
-    /** Returns whether the file may be ingested. */
+    /** Returns whether the incoming file is verified, so that it may be ingested. */
     public final boolean has(long id) {
-        Entry entry = entries.get(id);
-        return entry != null && entry.verified;
+        return verifiedIds.contains(id);
     }
 
-    /** Returns whether all bytes of the file are here, verified or not. */
-    public final boolean isStored(long id) {
-        Entry entry = entries.get(id);
-        return entry != null && entry.writtenByteCount == entry.table.getByteCount();
+    /**
+     * Returns whether {@code table} fits beside the reservations. With {@code restoresReplica} it may use more of the disk,
+     * because a rebuilt replica must become as large as its peers.
+     */
+    public final boolean hasSpace(TableFile table, boolean restoresReplica) {
+        return getReservedByteCount() + table.getByteCount() <= getAvailableByteCount(restoresReplica);
     }
 
-    /** Returns how many bytes of the file can be read, or -1 if it is neither stored nor arriving. */
-    public final long getReadableByteCount(long id) {
-        Entry entry = entries.get(id);
-        return entry == null ? -1 : entry.writtenByteCount;
+    /** Reserves space for an incoming file, which replaces any of its id. Returns null unless {@link #hasSpace} holds. */
+    public final @Nullable IncomingTable create(TableFile table, boolean restoresReplica) {
+        delete(table.getId());
+        if (!hasSpace(table, restoresReplica)) {
+            return null;
+        }
+        IncomingTable file = createFile(table);
+        synchronized (this) {
+            incoming.put(table.getId(), file);
+        }
+        return file;
     }
 
-    /** Returns the final size of all files, including those that are arriving. */
+    /** Returns false if {@code file} has been deleted. */
+    public final boolean markVerified(IncomingTable file) {
+        long id = file.getTable().getId();
+        return file.equals(incoming.get(id)) && verifiedIds.add(id);
+    }
+
+    /** Deletes the incoming file, if it exists. */
+    public final void delete(long id) {
+        verifiedIds.remove(id);
+        inheritedTables.remove(id);
+        deleteFrom(incoming, id);
+    }
+
+    public final synchronized void addExport(ReadableTable export) {
+        exports.put(export.getTable().getId(), export);
+    }
+
+    /** Frees the export, if it exists. */
+    public final void deleteExport(long id) {
+        deleteFrom(exports, id);
+    }
+
+    public final synchronized @Nullable ReadableTable findReadable(long id) {
+        return exports.containsKey(id) ? exports.get(id) : incoming.get(id);
+    }
+
+    /** Returns the final size of all files. */
     public final long getTotalByteCount() {
-        return entries.values().stream()
-                .mapToLong(entry -> entry.table.getByteCount())
+        return Stream.concat(exports.values().stream(), incoming.values().stream())
+                .mapToLong(file -> file.getTable().getByteCount())
                 .sum();
+    }
+
+    /** Returns the bytes that incoming files have yet to write. */
+    public final long getReservedByteCount() {
+        long byteCount = 0;
+        for (IncomingTable file : incoming.values()) {
+            byteCount += file.getTable().getByteCount() - file.getWrittenByteCount();
+        }
+        return byteCount;
     }
 
     /** Returns the most that one append or read may cover. */
@@ -56,154 +99,38 @@ public abstract class TableFiles {
         return Limits.MAX_PIECE_BYTES;
     }
 
-    /** Returns the bytes that arriving files have yet to write. */
-    public final long getReservedByteCount() {
-        return reservedByteCount;
-    }
+    /** {@code pacer} governs the reads of exports and all I/O of incoming files. */
+    public abstract void setDiskPacer(DiskPacer pacer);
 
-    /** Returns whether a new file of {@code byteCount} fits beside the reservations. */
-    public final boolean hasSpace(long byteCount) {
-        return reservedByteCount + byteCount <= getAvailableByteCount();
-    }
-
-    /**
-     * As {@link #hasSpace}, for an export or a part of a snapshot. These may use more of the disk, because a full node must
-     * still move rows away, and a rebuilt replica must become as large as its peers.
-     */
-    public final boolean hasTemporarySpace(long byteCount) {
-        return hasSpace(byteCount - getTemporaryMarginByteCount());
-    }
-
-    /** Deletes the file if it exists. */
-    public final void delete(long id) {
-        inheritedTables.remove(id);
-        Entry entry = entries.remove(id);
-        if (entry != null) {
-            reservedByteCount -= entry.table.getByteCount() - entry.writtenByteCount;
-            deleteFile(id);
+    /** Returns the file that {@link #has} reports. */
+    protected final IncomingTable getVerified(long id) {
+        IncomingTable file = incoming.get(id);
+        if (file == null || !has(id)) {
+            throw new IllegalStateException("table file " + Long.toHexString(id) + " is absent or not verified");
         }
-    }
-
-    /** Deletes the file unless it is retained, as an export is whose recipient has a replica on this node. */
-    public final void deleteTemporary(long id) {
-        Entry entry = entries.get(id);
-        if (entry != null && !entry.retained) {
-            delete(id);
-        }
-    }
-
-    /** Protects a fetched file from {@link #deleteTemporary}, because it may also be an export of this node. */
-    public final void retain(long id) {
-        getEntry(id).retained = true;
-    }
-
-    /** Reserves space for an arriving file, which must not exist. Returns false if it does not fit. */
-    public final boolean create(TableFile table, boolean temporary) {
-        if (!(temporary ? hasTemporarySpace(table.getByteCount()) : hasSpace(table.getByteCount()))) {
-            return false;
-        }
-        addEntry(new Entry(table, 0));
-        reservedByteCount += table.getByteCount();
-        return true;
-    }
-
-    /**
-     * Appends to an arriving file, and takes ownership of {@code piece}. The result is false if the disk was full, which
-     * deletes the file, or if the file was deleted.
-     */
-    public final void append(long id, ByteString piece, Consumer<Boolean> onResult) {
-        Entry entry = getEntry(id);
-        appendBytes(id, piece, written -> {
-            boolean succeeded = finishOperation(entry, written);
-            if (succeeded) {
-                entry.writtenByteCount += piece.size();
-                reservedByteCount -= piece.size();
-            }
-            onResult.accept(succeeded);
-        });
-    }
-
-    /** Reads below {@link #getReadableByteCount}. The result is null if the file was deleted, or is too short and is deleted now. */
-    public final void read(long id, long offset, int byteCount, Consumer<@Nullable ByteString> onPiece) {
-        Entry entry = getEntry(id);
-        readBytes(id, offset, byteCount, piece -> onPiece.accept(finishOperation(entry, piece != null) ? piece : null));
-    }
-
-    /** Checks a stored file's size and checksum, and deletes it if they differ. The result is that of {@link #has}. */
-    public final void verify(long id, Consumer<Boolean> onResult) {
-        Entry entry = getEntry(id);
-        computeChecksum(id, actual -> {
-            entry.verified = finishOperation(entry, entry.table.equals(actual));
-            onResult.accept(entry.verified);
-        });
-    }
-
-    /** Adds a temporary file that the state store has written. */
-    public final void register(TableFile table) {
-        Entry entry = new Entry(table, table.getByteCount());
-        entry.verified = true;
-        addEntry(entry);
+        return file;
     }
 
     /** Adds a file that the subclass found and verified at start. */
-    protected final void addInheritedFile(InheritedTable file) {
-        register(file.table());
-        inheritedTables.put(file.table().getId(), file);
+    protected final void addInheritedFile(InheritedTable inherited, IncomingTable file) {
+        long id = inherited.table().getId();
+        inheritedTables.put(id, inherited);
+        incoming.put(id, file);
+        verifiedIds.add(id);
     }
 
-    /** Returns the free space that table files may use. */
-    protected abstract long getAvailableByteCount();
+    /** Returns the free space that incoming files may use. */
+    protected abstract long getAvailableByteCount(boolean restoresReplica);
 
-    /** Returns the space beyond {@link #getAvailableByteCount} that temporary files may use. */
-    protected long getTemporaryMarginByteCount() {
-        return 0;
-    }
+    protected abstract IncomingTable createFile(TableFile table);
 
-    /** Creates the file if needed. All operations on one id but reads take effect in the order of the calls. */
-    protected abstract void appendBytes(long id, ByteString piece, Consumer<Boolean> onResult);
-
-    protected abstract void readBytes(long id, long offset, int byteCount, Consumer<@Nullable ByteString> onPiece);
-
-    /** The result is null if the file does not exist. */
-    protected abstract void computeChecksum(long id, Consumer<@Nullable TableFile> onResult);
-
-    protected abstract void deleteFile(long id);
-
-    /** Returns whether the operation succeeded on a file that still exists. A failure deletes the file. */
-    private boolean finishOperation(Entry entry, boolean succeeded) {
-        if (!succeeded && isCurrent(entry)) {
-            delete(entry.table.getId());
+    private void deleteFrom(Map<Long, ? extends ReadableTable> files, long id) {
+        ReadableTable file;
+        synchronized (this) {
+            file = files.remove(id);
         }
-        return isCurrent(entry);
-    }
-
-    private boolean isCurrent(Entry entry) {
-        return entry.equals(entries.get(entry.table.getId()));
-    }
-
-    private void addEntry(Entry entry) {
-        if (entries.putIfAbsent(entry.table.getId(), entry) != null) {
-            throw new IllegalStateException("table file " + Long.toHexString(entry.table.getId()) + " already exists");
-        }
-    }
-
-    private Entry getEntry(long id) {
-        Entry entry = entries.get(id);
-        if (entry == null) {
-            throw new IllegalStateException("table file " + Long.toHexString(id) + " does not exist");
-        }
-        return entry;
-    }
-
-    private static final class Entry {
-        final TableFile table;
-        long writtenByteCount;
-        boolean verified;
-        boolean retained;
-
-        Entry(TableFile table, long writtenByteCount) {
-            this.table = table;
-            this.writtenByteCount = writtenByteCount;
+        if (file != null) {
+            file.delete();
         }
     }
 }

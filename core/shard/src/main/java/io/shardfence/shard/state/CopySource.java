@@ -36,7 +36,7 @@ public final class CopySource {
     private final ShardState state;
     private final Copy copy;
     private final byte[] recipientPrefix;
-    private long minTableCopyBytes;
+    private final long minTableCopyBytes;
     /** Abandons the read of the batch that is being built. */
     private @Nullable Runnable buildCleanup;
 
@@ -65,11 +65,6 @@ public final class CopySource {
         return !cursor.getScanComplete()
                 && !cursor.getAwaitsConfirmation()
                 && (cursor.hasScanCursor() ? cursor.getUsesTables() : copy.byteCount >= minTableCopyBytes);
-    }
-
-    /** Makes a scan that has not begun send rows, which need no space on the donor's disk. */
-    public void disableTables() {
-        minTableCopyBytes = Long.MAX_VALUE;
     }
 
     /** Starts or ends the caching of changed keys, and returns the cache. */
@@ -107,7 +102,7 @@ public final class CopySource {
 
     /**
      * Builds the batch that follows {@code from}, one at a time. The callback may run within the call. Its batch is
-     * null if the disk has no space for a table file.
+     * null if the export failed.
      */
     public void buildBatch(CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onBatch) {
         Consumer<CopyBatch.@Nullable Builder> onBuilt = batch -> {

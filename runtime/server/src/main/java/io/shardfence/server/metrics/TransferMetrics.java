@@ -4,6 +4,7 @@ import io.shardfence.transfer.Direction;
 import io.shardfence.transfer.Fetch;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
+import io.shardfence.transfer.TransferStatistics;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -13,15 +14,17 @@ final class TransferMetrics {
     private TransferMetrics() {}
 
     static void addMetrics(MetricSet metrics, TableTransfers transfers, Pacer pacer) {
+        TransferStatistics statistics = transfers.getStatistics();
         metrics.addCounter("table_sent_bytes", "Bytes of table files sent, relayed ones included.", (double)
-                transfers.getSentByteCount());
+                statistics.sentByteCount());
         metrics.addCounter(
-                "table_received_bytes", "Bytes of table files received.", (double) transfers.getReceivedByteCount());
-        metrics.addCounter("table_corrupt_files", "Table files that failed verification.", (double)
-                transfers.getCorruptFileCount());
-        metrics.addGauge("table_file_bytes", "Bytes of table files that are exported, arriving or retained.", (double)
+                "table_received_bytes", "Bytes of table files received.", (double) statistics.receivedByteCount());
+        metrics.addCounter(
+                "table_corrupt_files", "Table files that failed verification.", (double) statistics.corruptFileCount());
+        metrics.addGauge("table_file_bytes", "Bytes of table files that are exported or arriving.", (double)
                 transfers.getFiles().getTotalByteCount());
-        List<Fetch.WaitReason> reasons = transfers.getWaitReasons();
+        List<Fetch.WaitReason> reasons =
+                statistics.waits().stream().map(TransferStatistics.Wait::reason).toList();
         for (Fetch.WaitReason reason : Fetch.WaitReason.values()) {
             metrics.addGauge(
                     "table_fetches",
@@ -35,26 +38,28 @@ final class TransferMetrics {
 
     private static void addPacerMetrics(MetricSet metrics, Pacer pacer) {
         for (Direction direction : Direction.values()) {
-            long rate = pacer.getRate(direction);
+
             metrics.addGauge(
                     "background_rate_bytes_per_second",
                     "The rate that the pacer allows background work.",
-                    rate == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) rate,
+                    pacer.getBucket(direction).getRate(),
                     "direction",
                     formatName(direction));
             metrics.addCounter(
                     "background_bytes",
                     "Bytes of background work that the pacer admitted.",
-                    (double) pacer.getByteCount(direction),
+                    (double) pacer.getBucket(direction).getChargedByteCount(),
                     "direction",
                     formatName(direction));
         }
-        metrics.addCounter("background_rate_cuts", "Times that users' latency lowered the rate.", (double)
-                pacer.getDecreaseCount());
+        metrics.addCounter("background_rate_cuts", "Times that a saturated disk lowered the local rate.", (double)
+                pacer.getDiskCutCount());
         metrics.addGauge(
                 "background_delay_budget_seconds",
-                "The delay that background work may add to users' latency; 0 without users.",
-                pacer.getDelayBudgetMs() / 1e3);
+                "The latency budget in force.",
+                pacer.getBudgetUs() == Pacer.UNLIMITED_BUDGET_US
+                        ? Double.POSITIVE_INFINITY
+                        : pacer.getBudgetUs() / 1e6);
     }
 
     private static String formatName(Enum<?> value) {

@@ -7,8 +7,11 @@ import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.table.DiskTableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.slf4j.LoggerFactory;
 
 /**
  * A RocksDB snapshot of the committed batches, and the open batch's writes on top. The writer thread takes both when it
@@ -84,12 +88,10 @@ final class RocksSnapshot implements StoreSnapshot {
             long maxBytes,
             Consumer<TableExport> onExport) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
-        boolean hasSpace = context.tableFiles()
-                .hasTemporarySpace(Math.min(maxBytes, context.database().sizes.getTableFileBytes()));
+
         context.database().moves.recordActivity();
         submitCall(context.threads().exporters, () -> {}, () -> {
-            TableExport export =
-                    hasSpace ? writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes) : TableExport.FAILED;
+            Export export = writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes);
             context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
         });
     }
@@ -102,31 +104,30 @@ final class RocksSnapshot implements StoreSnapshot {
         }
     }
 
-    private TableExport writeTable(List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes)
-            throws RocksDBException, IOException {
-        try (TableWriter writer = new TableWriter(context.database(), context.tableFiles(), maxBytes)) {
-            return writer.finish(visitRows(
+    private Export writeTable(List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes)
+            throws RocksDBException {
+        try (TableWriter writer = new TableWriter(context.database().exportOptions, maxBytes, context.tableFiles())) {
+            TableExport result = writer.finish(visitRows(
                     ranges,
                     () -> new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES),
                     (key, cursor) -> !closed
                             && writer.addRow(StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix), cursor)));
-        } catch (RocksDBException e) {
-            if (StateDatabase.isDiskFull(e.getStatus())) {
-                return TableExport.FAILED;
-            }
-            throw e;
+            return new Export(result, result.table() == null ? null : FileChannel.open(writer.file.getPath()));
+        } catch (IOException | UncheckedIOException e) {
+            LoggerFactory.getLogger(RocksStateStore.class).warn("cannot write an export to memory: {}", e.getMessage());
+            return new Export(TableExport.FAILED, null);
         }
     }
 
-    private void deliverExport(TableExport export, Consumer<TableExport> onExport) {
-        TableFile table = export.table();
+    private void deliverExport(Export export, Consumer<TableExport> onExport) {
+        TableFile table = export.result().table();
         if (table != null) {
-            context.tableFiles().register(table);
+            context.tableFiles().addExport(table, Objects.requireNonNull(export.channel()));
         }
         if (!closed) {
-            onExport.accept(export);
+            onExport.accept(export.result());
         } else if (table != null) {
-            context.tableFiles().delete(table.getId());
+            context.tableFiles().deleteExport(table.getId());
         }
     }
 
@@ -185,6 +186,8 @@ final class RocksSnapshot implements StoreSnapshot {
             BackgroundErrors errors,
             DeletedRanges deletedRanges,
             DiskTableFiles tableFiles) {}
+
+    private record Export(TableExport result, @Nullable FileChannel channel) {}
 
     private record Contents(Snapshot snapshot, SortedOverlay overlay) {}
 

@@ -62,7 +62,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             long reclaimIntervalMs,
             MoveActivity moves) {
         tableFiles = new DiskTableFiles(
-                directory.resolve("tables"), logicExecutor, () -> getDiskUsage().getMarginBytes());
+                directory.resolve("tables"), () -> getDiskUsage().getMarginBytes(), this::countBackgroundBytes);
         RocksInstance instance = new RocksInstance(directory);
         threads = new StoreThreads(instance, logicExecutor);
         CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();
@@ -164,9 +164,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public void ingestTable(long tableId) {
-        if (!tableFiles.has(tableId)) {
-            throw new IllegalStateException("table file " + Long.toHexString(tableId) + " is absent or not verified");
-        }
+
         overlay.addIngestion(tableFiles.getPath(tableId), database::readTableRange);
         submitAfterWrites(() -> {});
     }
@@ -246,8 +244,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         if (database.rocks.isOwningHandle()) {
             threads.close(() -> database.rocks.cancelAllBackgroundWork(false));
             deletedRanges.releaseAllSnapshots();
-            database.instance.close();
             tableFiles.close();
+            database.instance.close();
         }
     }
 
@@ -296,6 +294,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private RuntimeException createReadError(String action, RocksDBException cause) {
         StorageException error = database.instance.createError(action, cause);
         return errors.reportCorruption(cause) ? new DamagedKeysException(String.valueOf(error.getMessage())) : error;
+    }
+
+    private long countBackgroundBytes() {
+        return database.rateLimiter.getTotalBytesThrough();
     }
 
     private void submitAfterWrites(StoreThreads.Task task) {

@@ -20,7 +20,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
@@ -69,7 +68,7 @@ final class StateDatabase {
     final RocksInstance instance;
     final RateLimiter rateLimiter;
     final SstFileManager fileManager;
-    final EnvOptions exportOptions;
+    final Options exportOptions;
     final WriteOptions writeOptions;
     final MoveActivity moves;
     final Level0Compactions level0Compactions;
@@ -95,9 +94,7 @@ final class StateDatabase {
         } catch (RocksDBException e) {
             throw instance.createError("open", e);
         }
-        exportOptions = instance.registerResource(new EnvOptions())
-                .setUseDirectWrites(directIo)
-                .setBytesPerSync(1 << 20);
+        exportOptions = createExportOptions();
         writeOptions = instance.registerResource(new WriteOptions()).setDisableWAL(true);
         configureCompaction(instance.getOptions());
         configureTables(instance.getOptions());
@@ -247,19 +244,31 @@ final class StateDatabase {
         options.setMaxBackgroundFlushes(1).setMaxBackgroundCompactions(COMPACTION_THREAD_COUNT);
     }
 
-    private void configureTables(Options options) {
-        options.setCompressionType(CompressionType.LZ4_COMPRESSION)
+    /** An export has no filters, like the last level that it will join. */
+    private Options createExportOptions() {
+        return configureCompression(instance.registerResource(new Options()))
+                .setTableFormatConfig(createTableFormat().setNoBlockCache(true));
+    }
+
+    private static BlockBasedTableConfig createTableFormat() {
+        return new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setIndexType(IndexType.kTwoLevelIndexSearch);
+    }
+
+    private Options configureCompression(Options options) {
+        return options.setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(instance.registerResource(new CompressionOptions())
                         .setLevel(ZSTD_LEVEL)
-                        .setEnabled(true))
+                        .setEnabled(true));
+    }
+
+    private void configureTables(Options options) {
+        configureCompression(options)
                 // Nearly every read finds its row, so filters in the last level would cost memory and a read each.
                 .setOptimizeFiltersForHits(true)
-                .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockSize(BLOCK_BYTES)
+                .setTableFormatConfig(createTableFormat()
                         .setBlockCache(instance.registerResource(new LRUCache(sizes.getCacheBytes(), 3, false, 0.5)))
                         .setFilterPolicy(instance.registerResource(new BloomFilter(10)))
-                        .setIndexType(IndexType.kTwoLevelIndexSearch)
                         .setPartitionFilters(true)
                         .setCacheIndexAndFilterBlocks(true)
                         .setPinTopLevelIndexAndFilter(true));

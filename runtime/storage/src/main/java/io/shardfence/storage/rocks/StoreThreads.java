@@ -22,7 +22,8 @@ final class StoreThreads {
     private static final int READER_THREAD_COUNT = 16;
 
     private static final int PAGE_THREAD_COUNT = 2;
-    private static final int EXPORT_THREAD_COUNT = 2;
+    private static final int EXPORT_THREAD_COUNT =
+            Math.max(2, Math.min(6, Runtime.getRuntime().availableProcessors() / 2));
     private static final long IDLE_TIMEOUT_S = 30;
     private static final long FAILURE_POLL_INTERVAL_MS = 100;
 
@@ -31,7 +32,7 @@ final class StoreThreads {
 
     final Pool readers = new Pool("read", READER_THREAD_COUNT);
     final Pool pageReaders = new Pool("page", PAGE_THREAD_COUNT);
-    final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT);
+    final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool reclaimer = new Pool("reclaim", 1);
     final Pool compactor = new Pool("compact", 1);
     final Pool monitor = new Pool("monitor", 1);
@@ -142,9 +143,15 @@ final class StoreThreads {
         private final ThreadPoolExecutor executor;
 
         private Pool(String name, int threadCount) {
+            this(name, threadCount, Thread.NORM_PRIORITY);
+        }
+
+        @SuppressWarnings("ThreadPriorityCheck") // node-jvm.options maps the priority to a nice value.
+        private Pool(String name, int threadCount, int priority) {
             ThreadFactory factory = task -> {
-                Thread thread = new Thread(task, "shardfence-state-" + name);
+                Thread thread = new Thread(task, "state-" + name);
                 thread.setDaemon(true);
+                thread.setPriority(priority);
                 return thread;
             };
             executor = new ThreadPoolExecutor(

@@ -1,16 +1,20 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.protocol.ExportedFile;
 import io.shardfence.protocol.RowDigest;
-import io.shardfence.protocol.env.ExportedFile;
+import io.shardfence.protocol.TableChecksum;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.storage.table.DiskTableFiles;
+import io.shardfence.storage.table.MemoryFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -19,38 +23,42 @@ import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
 import org.slf4j.LoggerFactory;
 
-/** Writes one exported table file. Values pass through a direct buffer, and never enter the heap. */
+/** Writes one export into memory. Values pass through a direct buffer, and never enter the heap. */
 final class TableWriter implements ExportedFile, AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final SecureRandom ID_GENERATOR = new SecureRandom();
     private static final ThreadLocal<ByteBuffer> KEY_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
     private static final ThreadLocal<ByteBuffer> VALUE_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
 
+    final MemoryFile file = new MemoryFile();
+
     private final Options options;
-    private final RowDigest readRows = new RowDigest();
-    private final DiskTableFiles tableFiles;
     private final long maxBytes;
-    private final long tableId;
+    private final DiskTableFiles tableFiles;
+    private final EnvOptions fileOptions = new EnvOptions();
     private final SstFileWriter writer;
+    private final RowDigest readRows = new RowDigest();
     private final ByteBuffer keyBuffer = KEY_BUFFER.get();
     private final ByteBuffer valueBuffer = VALUE_BUFFER.get();
     private byte @Nullable [] lastKey;
     private long rowByteCount;
-    private boolean finished;
+    private long pacedRowByteCount;
+    private long pacedFileByteCount;
+    private long pacedTimeNs = System.nanoTime();
 
-    TableWriter(StateDatabase database, DiskTableFiles tableFiles, long maxBytes) {
-        this.tableFiles = tableFiles;
+    TableWriter(Options options, long maxBytes, DiskTableFiles tableFiles) throws IOException {
         this.maxBytes = maxBytes;
-        tableId = tableFiles.generateId();
-        options = database.instance.getOptions();
-        writer = new SstFileWriter(database.exportOptions, options);
+        this.options = options;
+        this.tableFiles = tableFiles;
+        writer = new SstFileWriter(fileOptions, options);
     }
 
     /** Adds the cursor's value under {@code key}, or returns false if the file must end before it. */
     boolean addRow(byte[] key, RowCursor cursor) throws RocksDBException {
         if (lastKey == null) {
-            writer.open(tableFiles.getPath(tableId).toString());
+            openWriter();
         } else if (StoreSnapshot.isExportComplete(rowByteCount, maxBytes, lastKey, key)) {
             return false;
         }
@@ -65,10 +73,18 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         }
         lastKey = key;
         rowByteCount += key.length + valueLength;
+        if (rowByteCount - pacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
+            // The rows took about as many bytes on the disk as they do here.
+            long fileByteCount = writer.fileSize();
+            tableFiles.paceRead(fileByteCount - pacedFileByteCount, System.nanoTime() - pacedTimeNs);
+            pacedTimeNs = System.nanoTime();
+            pacedRowByteCount = rowByteCount;
+            pacedFileByteCount = fileByteCount;
+        }
         return true;
     }
 
-    TableExport finish(byte @Nullable [] nextKey) throws RocksDBException, IOException {
+    TableExport finish(byte @Nullable [] nextKey) throws RocksDBException {
         if (lastKey == null) {
             return TableExport.NO_ROWS;
         }
@@ -77,40 +93,34 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         if (table == null) {
             LoggerFactory.getLogger(RocksStateStore.class)
                     .warn(
-                            "exported table file {} differs from the rows that were read, and is discarded; check this machine's hardware",
-                            Long.toHexString(tableId));
+                            "an export differs from the rows that were read, and is discarded; check this machine's memory");
             return TableExport.FAILED;
         }
-        finished = true;
         return new TableExport(table, rowByteCount, nextKey, false);
     }
 
     @Override
     public TableFile describeFile() {
-        try {
-            return tableFiles.describeFile(tableId);
+        TableChecksum checksum = new TableChecksum();
+        try (FileChannel channel = FileChannel.open(file.getPath())) {
+            while (channel.read(valueBuffer.clear()) > 0) {
+                checksum.update(valueBuffer.flip());
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        return checksum.toTableFile(ID_GENERATOR.nextLong());
     }
 
     @Override
     public @Nullable RowDigest digestRows() {
         try (SstFileReader reader = new SstFileReader(options);
-                ReadOptions readOptions =
-                        new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES)) {
-            reader.open(tableFiles.getPath(tableId).toString());
-            // An iteration does not read the filters.
-            reader.verifyChecksum();
+                ReadOptions readOptions = new ReadOptions()) {
+            reader.open(file.getPath().toString());
             try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
                 RowDigest digest = new RowDigest();
                 for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
-                    if (iterator.key(keyBuffer.clear()) <= BUFFER_BYTES
-                            && iterator.value(valueBuffer.clear()) <= BUFFER_BYTES) {
-                        digest.addRow(keyBuffer, valueBuffer);
-                    } else {
-                        digest.addRow(ByteBuffer.wrap(iterator.key()), ByteBuffer.wrap(iterator.value()));
-                    }
+                    digestRow(iterator, digest);
                 }
                 iterator.status();
                 return digest;
@@ -120,12 +130,26 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         }
     }
 
-    /** Deletes the file unless it is finished. */
     @Override
-    public void close() throws IOException {
+    public void close() {
         writer.close();
-        if (!finished) {
-            Files.deleteIfExists(tableFiles.getPath(tableId));
+        fileOptions.close();
+        file.close();
+    }
+
+    private void openWriter() {
+        try {
+            writer.open(file.getPath().toString());
+        } catch (RocksDBException e) {
+            throw new UncheckedIOException(new IOException(e.getMessage(), e));
+        }
+    }
+
+    private void digestRow(SstFileReaderIterator iterator, RowDigest digest) {
+        if (iterator.key(keyBuffer.clear()) <= BUFFER_BYTES && iterator.value(valueBuffer.clear()) <= BUFFER_BYTES) {
+            digest.addRow(keyBuffer, valueBuffer);
+        } else {
+            digest.addRow(ByteBuffer.wrap(iterator.key()), ByteBuffer.wrap(iterator.value()));
         }
     }
 }

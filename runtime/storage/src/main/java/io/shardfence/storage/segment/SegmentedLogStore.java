@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,11 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
         GroupLog group = index.groups.get(id);
         long windowStart = segments.findWindowStart(byteCount, MAX_ENTRY_COUNT);
         return group == null || windowStart == 0 ? 0 : group.findLastIndexBelow(windowStart);
+    }
+
+    @Override
+    public void setCommitListener(LongConsumer listener) {
+        committer.setCommitListener(listener);
     }
 
     @Override

@@ -80,7 +80,7 @@ class MovedTablesTest {
         KeyRange chunk;
         try (StoreDriver driver = openWithEndlessMoves(() -> SmallStores.CAPACITY_BYTES)) {
             chunk = ingestFiles(driver, 1);
-            long tableId = driver.exportRows(chunk, COPY).table().getId();
+            long tableId = driver.transferRows(chunk, COPY);
             driver.pollUntil(() -> driver.store.getDiskUsage().liveTableBytes() > 1_000_000);
             driver.deleteRange(chunk);
             driver.flush();

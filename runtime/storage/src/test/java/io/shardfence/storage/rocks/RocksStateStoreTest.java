@@ -238,7 +238,7 @@ class RocksStateStoreTest {
         try (StoreDriver driver = openStore()) {
             driver.loadRows(0, 500);
             KeyRange rows = StoreDriver.createRange(0, 0, 500);
-            long tableId = driver.exportRows(rows, 1).table().getId();
+            long tableId = driver.transferRows(rows, 1);
             try (StoreSnapshot unused = driver.store.openSnapshot(rows)) {
                 driver.store.ingestTable(tableId);
                 driver.loadRows(0, 500);

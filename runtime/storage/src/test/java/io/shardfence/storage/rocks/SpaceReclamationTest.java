@@ -120,9 +120,7 @@ class SpaceReclamationTest {
 
     @Test
     void laterWritesAndIngestionsInADeletedRangeSurvive() {
-        long tableId = driver.exportRows(StoreDriver.createRange(0, 1_000, 2_000), 0)
-                .table()
-                .getId();
+        long tableId = driver.transferRows(StoreDriver.createRange(0, 1_000, 2_000), 0);
         StoreSnapshot snapshot = driver.store.openSnapshot(ALL_ROWS);
         driver.deleteRange(ALL_ROWS);
         driver.store.ingestTable(tableId);

@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
+import io.shardfence.storage.LocalTransfer;
 import io.shardfence.storage.TaskQueue;
 import java.io.File;
 import java.nio.ByteBuffer;
@@ -92,13 +93,13 @@ final class StoreDriver implements AutoCloseable {
             store.put(createKey(SCRATCH_STORAGE_ID, row), createValue(row));
         }
         KeyRange scratchRange = createRange(SCRATCH_STORAGE_ID, firstRow, endRow);
-        store.ingestTable(exportRows(scratchRange, storageId).table().getId());
+        store.ingestTable(transferRows(scratchRange, storageId));
         deleteRange(scratchRange);
     }
 
     /** Exports {@code range} and ingests it under {@code storageId}. Returns the id of the table file. */
     long copyRows(KeyRange range, int storageId) {
-        long tableId = exportRows(range, storageId).table().getId();
+        long tableId = transferRows(range, storageId);
         store.ingestTable(tableId);
         return tableId;
     }
@@ -120,6 +121,11 @@ final class StoreDriver implements AutoCloseable {
         long[] rowCount = {0};
         store.scan(range.start(), range.end(), (key, value) -> ++rowCount[0] > 0);
         return rowCount[0];
+    }
+
+    /** Returns the id of a file that the store may ingest. */
+    long transferRows(KeyRange range, int newStorageId) {
+        return LocalTransfer.receiveExport(store, exportRows(range, newStorageId));
     }
 
     TableExport exportRows(KeyRange range, int newStorageId) {

@@ -5,18 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.TableChecksum;
+import io.shardfence.protocol.env.IncomingTable;
+import io.shardfence.protocol.env.IncomingTable.Verdict;
 import io.shardfence.protocol.env.InheritedTable;
 import io.shardfence.protocol.wire.TableFile;
-import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,8 +25,7 @@ class DiskTableFilesTest {
     private static final long ID = -7;
 
     private final Random random = new Random(1);
-    private final TaskQueue tasks = new TaskQueue();
-    private final byte[] bytes = new byte[1_000_001];
+    private byte[] bytes;
     private TableFile table;
     private DiskTableFiles files;
 
@@ -36,9 +34,8 @@ class DiskTableFilesTest {
 
     @BeforeEach
     void openFiles() {
-        random.nextBytes(bytes);
-        table = new TableChecksum().update(ByteBuffer.wrap(bytes)).toTableFile(ID);
-        files = new DiskTableFiles(directory, tasks, () -> 0);
+        createBytes(2_000_001);
+        files = new DiskTableFiles(directory, () -> 0, () -> 0);
     }
 
     @AfterEach
@@ -48,25 +45,40 @@ class DiskTableFilesTest {
 
     @Test
     void piecesOfAnySizeAreReadBackFromMemoryAndFromTheDisk() throws IOException {
-        receiveFile(bytes);
-        assertRandomReadsMatch();
-        assertThat(verifyFile()).isTrue();
-        writeLabelOfFormat3();
-        assertThat(Arrays.equals(Files.readAllBytes(files.getPath(ID)), bytes)).isTrue();
+        // Larger than the pool of blocks.
+        createBytes(50_000_001);
+        IncomingTable file = receiveFile(bytes);
 
+        assertThat(verifyFile(file)).isEqualTo(Verdict.INTACT);
+        assertRandomReadsMatch(file);
+        assertThat(Arrays.equals(Files.readAllBytes(files.getPath(ID)), bytes)).isTrue();
+        assertThat(files.getReservedByteCount()).isZero();
+    }
+
+    @Test
+    void piecesAreReadableBeforeTheFileIsComplete() {
+        assertRandomReadsMatch(receiveFile(Arrays.copyOf(bytes, 700_000)));
+    }
+
+    @Test
+    void inheritedFileSurvivesRestartsUntilItIsDeleted() throws IOException {
+        writeFileOfFormat3();
         reopenFiles();
-        assertRandomReadsMatch();
-        assertThat(files.has(ID)).isTrue();
+        reopenFiles();
+
         assertThat(files.listInherited()).containsExactly(new InheritedTable(table, 3, 4, 10));
+        assertThat(Arrays.equals(Files.readAllBytes(files.getPath(ID)), bytes)).isTrue();
+        files.delete(ID);
+        files.close();
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test
     void temporaryAndDamagedFilesAreDeletedAtStart() throws IOException {
-        receiveFile(bytes);
-        writeLabelOfFormat3();
+        verifyFile(receiveFile(bytes));
         bytes[100] ^= 1;
-        Files.write(files.getPath(ID), bytes);
-        Files.write(files.getPath(files.generateId()), bytes);
+        writeFileOfFormat3();
+
         reopenFiles();
 
         assertThat(files.listInherited()).isEmpty();
@@ -77,40 +89,35 @@ class DiskTableFilesTest {
     void corruptPieceFailsVerification() {
         byte[] corruptBytes = bytes.clone();
         corruptBytes[500_000] ^= 1;
-        receiveFile(corruptBytes);
 
-        assertThat(verifyFile()).isFalse();
-        assertThat(files.isStored(ID)).isFalse();
-        receiveFile(bytes);
-        assertRandomReadsMatch();
-        assertThat(verifyFile()).isTrue();
+        assertThat(verifyFile(receiveFile(corruptBytes))).isEqualTo(Verdict.CORRUPT);
+        assertThat(verifyFile(receiveFile(bytes))).isEqualTo(Verdict.INTACT);
     }
 
     @Test
-    void damageOnTheDiskFailsTheNextVerification() throws IOException {
-        receiveFile(bytes);
-        assertThat(verifyFile()).isTrue();
+    void damageOnTheDiskFailsVerification() throws IOException {
+        IncomingTable file = receiveFile(bytes);
         bytes[bytes.length - 1] ^= 1;
-        Files.write(files.getPath(ID), bytes);
 
-        assertThat(verifyFile()).isFalse();
-        assertThat(files.has(ID)).isFalse();
+        Files.write(((DiskTable) file).path, bytes);
+
+        assertThat(verifyFile(file)).isEqualTo(Verdict.CORRUPT);
     }
 
     @Test
-    void fileThatIsLostWhileItArrivesFailsTheNextAppend() throws IOException {
-        files.create(table, false);
-        assertThat(appendPiece(bytes, 0, 5_000)).isTrue();
-        Files.delete(files.getPath(ID));
+    void fileThatIsLostWhileItArrivesFailsVerification() throws IOException {
+        IncomingTable file = receiveFile(bytes);
 
-        assertThat(appendPiece(bytes, 5_000, 5_000)).isFalse();
-        assertThat(files.getReservedByteCount()).isZero();
+        Files.delete(((DiskTable) file).path);
+
+        assertThat(verifyFile(file)).isEqualTo(Verdict.CORRUPT);
     }
 
     @Test
     void receivingAFileAgainLeavesALinkToTheDeletedOneIntact() throws IOException {
-        receiveFile(bytes);
+        verifyFile(receiveFile(bytes));
         Path link = Files.createLink(directory.resolve("link"), files.getPath(ID));
+
         files.delete(ID);
         receiveFile(new byte[bytes.length]);
 
@@ -118,61 +125,80 @@ class DiskTableFilesTest {
     }
 
     @Test
+    void piecesThatArriveAfterTheDeletionLeaveNoFile() {
+        IncomingTable file = files.create(table, false);
+
+        files.delete(ID);
+        appendPieces(file, bytes);
+
+        assertThat(verifyFile(file)).isEqualTo(Verdict.CORRUPT);
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
     void fileThatDoesNotFitIsRefused() {
         long freeBytes = directory.toFile().getTotalSpace();
 
         assertThat(files.create(table.toBuilder().setByteCount(freeBytes).build(), true))
-                .isFalse();
+                .isNull();
         assertThat(files.getReservedByteCount()).isZero();
     }
 
-    private void receiveFile(byte[] contents) {
-        assertThat(files.create(table, false)).isTrue();
+    private void createBytes(int byteCount) {
+        bytes = new byte[byteCount];
+        random.nextBytes(bytes);
+        table = new TableChecksum().update(ByteBuffer.wrap(bytes)).toTableFile(ID);
+    }
+
+    private IncomingTable receiveFile(byte[] contents) {
+        IncomingTable file = files.create(table, false);
+        appendPieces(file, contents);
+        return file;
+    }
+
+    private void appendPieces(IncomingTable file, byte[] contents) {
         for (int offset = 0, byteCount; offset < contents.length; offset += byteCount) {
-            byteCount = drawPieceBytes(offset);
-            assertThat(appendPiece(contents, offset, byteCount)).isTrue();
+            byteCount = drawPieceBytes(contents.length - offset);
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            file.append(ByteString.copyFrom(contents, offset, byteCount), () -> done.complete(null));
+            done.join();
         }
     }
 
-    private void assertRandomReadsMatch() {
-        for (int count = 0; count < 100; count++) {
-            int offset = random.nextInt(bytes.length);
-            int byteCount = drawPieceBytes(offset);
-            ByteString piece = awaitResult(callback -> files.read(ID, offset, byteCount, callback));
-            assertThat(ByteString.copyFrom(bytes, offset, byteCount).equals(piece))
+    private void assertRandomReadsMatch(IncomingTable file) {
+        int readableBytes = (int) file.getReadableByteCount();
+        for (int count = 0; count < 300; count++) {
+            int offset = random.nextInt(readableBytes);
+            int byteCount = drawPieceBytes(readableBytes - offset);
+            CompletableFuture<ByteString> piece = new CompletableFuture<>();
+            file.read(offset, byteCount, piece::complete);
+            assertThat(ByteString.copyFrom(bytes, offset, byteCount).equals(piece.join()))
                     .as("%d bytes at offset %d", byteCount, offset)
                     .isTrue();
         }
     }
 
-    private int drawPieceBytes(int offset) {
-        int byteCount = random.nextBoolean() ? Limits.MAX_PIECE_BYTES : 1 + random.nextInt(10_000);
-        return Math.min(byteCount, bytes.length - offset);
+    private int drawPieceBytes(int maxBytes) {
+        return Math.min(random.nextBoolean() ? Limits.MAX_PIECE_BYTES : 1 + random.nextInt(10_000), maxBytes);
     }
 
-    private boolean appendPiece(byte[] contents, int offset, int byteCount) {
-        return this.<Boolean>awaitResult(
-                callback -> files.append(ID, ByteString.copyFrom(contents, offset, byteCount), callback));
+    private Verdict verifyFile(IncomingTable file) {
+        CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+        file.verify(verdict::complete);
+        if (verdict.join() == Verdict.INTACT) {
+            assertThat(files.markVerified(file)).isTrue();
+        }
+        return verdict.join();
     }
 
-    private boolean verifyFile() {
-        return this.<Boolean>awaitResult(callback -> files.verify(ID, callback));
-    }
-
-    private void writeLabelOfFormat3() throws IOException {
+    private void writeFileOfFormat3() throws IOException {
+        Files.write(directory.resolve("%016x.sst".formatted(ID)), bytes);
         Files.createFile(
                 directory.resolve("%016x-%x-%x-3-4-a.label".formatted(ID, table.getByteCount(), table.getChecksum())));
     }
 
     private void reopenFiles() {
         files.close();
-        files = new DiskTableFiles(directory, tasks, () -> 0);
-    }
-
-    private <T> T awaitResult(Consumer<Consumer<T>> operation) {
-        List<T> results = new ArrayList<>();
-        operation.accept(results::add);
-        tasks.waitUntil(() -> !results.isEmpty());
-        return results.get(0);
+        files = new DiskTableFiles(directory, () -> 0, () -> 0);
     }
 }

@@ -1,6 +1,5 @@
-package io.shardfence.protocol.env;
+package io.shardfence.protocol;
 
-import io.shardfence.protocol.RowDigest;
 import io.shardfence.protocol.wire.TableFile;
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,115 @@
+package io.shardfence.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.FakeScheduler;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A bulk writer and a log share a disk that admits a quota of bytes in each slice of time, as a throttled virtual disk does. */
+class DiskControllerTest {
+    private static final int BLOCK_BYTES = 512 << 10;
+    private static final long SLICE_MS = 100;
+
+    private final FakeScheduler scheduler = new FakeScheduler(1);
+    private final Pacer pacer = new Pacer(scheduler);
+    private long sliceBytes = 6 << 20;
+    private long sliceIndex;
+    private long usedSliceBytes;
+    private long writtenByteCount;
+    private long syncCount;
+    private long delayedSyncCount;
+    private long storeRate = -1;
+
+    DiskControllerTest() {
+        pacer.start(rate -> storeRate = rate);
+        writeBlock();
+        scheduler.repeat(2, () -> {
+            long delayMs = admitBytes(1_000);
+            syncCount++;
+            delayedSyncCount += delayMs > 5 ? 1 : 0;
+            scheduler.schedule(delayMs, () -> pacer.recordLogSync(500 + 1000 * delayMs));
+        });
+    }
+
+    @Test
+    void saturatedDiskKeepsMostOfItsRateAndDelaysFewSyncs() {
+        assertThat(measureMibPerSecond()).isBetween(45L, 57L);
+        assertThat(delayedSyncCount).isLessThan(syncCount / 100);
+        assertThat(storeRate).isZero();
+    }
+
+    @Test
+    void unlimitedBudgetUsesTheWholeDisk() {
+        pacer.setClusterBudgetUs(Pacer.UNLIMITED_BUDGET_US);
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(58);
+        assertThat(delayedSyncCount).isGreaterThan(syncCount / 2);
+        assertThat(storeRate).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void rateRecoversWhenTheLimitIsLifted() {
+        measureMibPerSecond();
+        sliceBytes = Long.MAX_VALUE;
+        scheduler.runFor(45_000);
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(490);
+    }
+
+    @Test
+    void stallsThatBulkWorkDoesNotCauseCostNothing() {
+        sliceBytes = Long.MAX_VALUE;
+        SplittableRandom random = new SplittableRandom(1);
+        scheduler.repeat(10, () -> pacer.recordLogSync(random.nextLong(9_000)));
+        scheduler.repeat(450, () -> pacer.recordLogSync(80_000));
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(490);
+    }
+
+    @Test
+    void largestJobBudgetHoldsUntilItsLeaseEnds() {
+        pacer.leaseBudgetUs(20_000);
+        pacer.leaseBudgetUs(1_000);
+        scheduler.runFor(500);
+        assertThat(pacer.getBudgetUs()).isEqualTo(20_000);
+
+        scheduler.runFor(700);
+        assertThat(pacer.getBudgetUs()).isEqualTo(5_000);
+
+        pacer.leaseBudgetUs(1_000);
+        scheduler.runFor(200);
+        assertThat(pacer.getBudgetUs()).isEqualTo(1_000);
+    }
+
+    private long measureMibPerSecond() {
+        long startByteCount = writtenByteCount;
+        scheduler.runFor(120_000);
+        return ((writtenByteCount - startByteCount) >> 20) / 120;
+    }
+
+    private void writeBlock() {
+        Grant.request(scheduler, pacer.disk.pacer.writes(), BLOCK_BYTES, () -> {
+            long durationMs = 1 + admitBytes(BLOCK_BYTES);
+            scheduler.schedule(durationMs, () -> {
+                writtenByteCount += BLOCK_BYTES;
+                pacer.disk.recordDuration(1000 * durationMs);
+                writeBlock();
+            });
+        });
+    }
+
+    /** Returns the wait for the first slice whose quota is not used up. */
+    private long admitBytes(long byteCount) {
+        long nowMs = scheduler.getNowMs();
+        if (nowMs / SLICE_MS > sliceIndex) {
+            sliceIndex = nowMs / SLICE_MS;
+            usedSliceBytes = 0;
+        } else if (usedSliceBytes >= sliceBytes) {
+            sliceIndex++;
+            usedSliceBytes -= sliceBytes;
+        }
+        usedSliceBytes += byteCount;
+        return Math.max(0, sliceIndex * SLICE_MS - nowMs);
+    }
+}
