@@ -72,7 +72,8 @@ exceeds the detection of a silent server (2 s) plus the stall timeout of a move 
 
 The simulator again lets a second disk fail as soon as the first replica has its log and needs no snapshot, and damaged table files no longer count as a wrong disk.
 The liveness phase decides from the topology whether a replica change needs the faulty server. Where it accepts that, it later ends the faults and requires a balanced
-cluster, so unrelated work cannot hide behind them.
+cluster, so unrelated work cannot hide behind them. A first version also required a leaving replica to move whenever a healthy server was free. Seed 62,887 showed
+that placement does not do that: it still chooses a new server that sends heartbeats although its disk hangs. The old check accepted this, and so does the new one.
 
 ## Upgrade
 

@@ -272,11 +272,19 @@ final class LivenessPhase {
         return isBlocked;
     }
 
-    /** Returns whether a target is faulty, or a leaving one has no usable successor. */
+    /** A leaving replica may have no usable successor, or wait behind the unfinished moves to a faulty server. */
     private boolean needsFaultyNode(Topology topology, ShardInfo shard) {
-        List<Integer> targets = shard.getTargetReplicasList();
-        return !Collections.disjoint(targets, faultyNodes)
-                || (!Topologies.isChangingReplicas(shard) && targets.containsAll(listUsableServers(topology)));
+        if (hasFaultyTarget(shard) || Topologies.isChangingReplicas(shard)) {
+            return hasFaultyTarget(shard);
+        }
+        return shard.getTargetReplicasList().containsAll(listUsableServers(topology))
+                || topology.getShardsList().stream()
+                        .filter(Topologies::isChangingReplicas)
+                        .anyMatch(this::hasFaultyTarget);
+    }
+
+    private boolean hasFaultyTarget(ShardInfo shard) {
+        return !Collections.disjoint(shard.getTargetReplicasList(), faultyNodes);
     }
 
     private List<Integer> listUsableServers(Topology topology) {
