@@ -66,9 +66,11 @@ final class Downloads {
         }
     }
 
-    void countCorruptFile() { corruptFileCount++; }
+    void countCorruptFile() {
+        corruptFileCount++;
+    }
 
-boolean contains(Download download) {
+    boolean contains(Download download) {
         return download.equals(downloads.get(download.id));
     }
 

@@ -94,7 +94,10 @@ class StatusTruthTest {
     void leaderWhoseReadsHangHandsOverUntilTheyReturn() {
         SimulatedNode leader = cluster.findShardLeader(0).orElseThrow();
         Runnable endStall = leader.getDisk().stallReads(Simulation.PROGRESS_TIMEOUT_MS);
-        simulation.runOperations(OperationType.GET, simulation.getAllKeys());
+        // Half of the store's reads hit its cache, and so do not meet the stall.
+        for (int round = 0; round < 30 && leader.getStateStore().getOldestReadId() == 0; round++) {
+            simulation.runOperations(OperationType.GET, simulation.getAllKeys());
+        }
         cluster.getScheduler().runFor(SETTLING_MS);
 
         assertThat(cluster.findShardLeader(0).orElseThrow()).isNotSameAs(leader);
