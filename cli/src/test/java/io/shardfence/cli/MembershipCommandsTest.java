@@ -61,6 +61,23 @@ class MembershipCommandsTest {
     }
 
     @Test
+    void abortedRemovalKeepsTheServerInTheClusterAndItsFile() {
+        cluster.runJson(0, "stop");
+        cluster.runJson(0, "node", "replace", "server-1", "server-4", "--id", "replace");
+        assertThat(cluster.runCli("jobs").out()).containsPattern("replace +paused +remove node server-1 +0/2 replicas");
+
+        cluster.runJson(0, "abort", "replace");
+
+        assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).isEmpty();
+        cluster.runJson(3, "node", "replace", "server-1", "server-4", "--id", "replace", "--wait");
+        assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).isEmpty();
+        cluster.runJson(0, "node", "maintenance", "server-1", "--for", "1h");
+        assertThat(cluster.runCli("node", "list").out()).containsPattern("server-1 +server +up, maintenance");
+        cluster.runJson(0, "node", "maintenance", "server-1", "--end");
+        assertThat(cluster.runCli("node", "list").out()).doesNotContain("maintenance", "leaving");
+    }
+
+    @Test
     void concurrentNodeCommandsAllReachTheClusterFile() throws IOException, InterruptedException {
         List<String> names = List.of("server-a", "server-b", "server-c", "server-d");
         String executable = Cli.writeExecutable(cluster.getDirectory()).toString();

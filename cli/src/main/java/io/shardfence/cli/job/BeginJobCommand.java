@@ -13,8 +13,10 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.PlacementRule;
 import io.shardfence.protocol.wire.PlanReply;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,6 +83,16 @@ abstract class BeginJobCommand extends ChangeCommand {
                 + Sizes.formatBytes(plan.getEstimatedBytes()) + ", in about "
                 + Durations.formatMillis(plan.getEstimatedDurationMs()) + ".\nFrom shards: "
                 + ShardLists.formatShards(plan.getDonorsList()) + "\nTo shards:   "
-                + ShardLists.formatShards(plan.getRecipientsList()) + "\nBased on:    " + plan.getEstimateBasis();
+                + ShardLists.formatShards(plan.getRecipientsList()) + "\nBased on:    " + plan.getEstimateBasis()
+                + plan.getRulesList().stream()
+                        .map(BeginJobCommand::describeRule)
+                        .distinct()
+                        .collect(Collectors.joining());
+    }
+
+    private static String describeRule(PlacementRule rule) {
+        return "\nRule:        " + Text.escapeUnprintable(rule.getId()) + " sends its chunks only to shards "
+                + ShardLists.formatShards(rule.getShardsList()) + ". To use all shards, first run `rules remove "
+                + Text.quoteForShell(rule.getId()) + "`.";
     }
 }

@@ -37,7 +37,10 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         Command.Builder command = Command.newBuilder().setChangeNode(createChange(added, removedName));
         CommandReply reply = submitCommand(admin, "node", command);
         if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
-            updateClusterFile(reply, added, removedName, removedNames);
+            // A replay must not mark a node whose removal has been aborted since.
+            boolean isKept =
+                    reply.getReplayed() && LeavingMarks.listKeptNodes(admin).contains(removedName);
+            updateClusterFile(reply, added, isKept ? "" : removedName, removedNames);
         }
         return reportReply(
                 reply, () -> describeChange(added, removedName) + describeJob(file, removedName, reply.getId()));

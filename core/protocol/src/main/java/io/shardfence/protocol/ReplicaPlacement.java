@@ -5,6 +5,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Chooses servers for replicas. It spreads a shard over zones first and hosts second, and then evens out the replicas
@@ -27,14 +30,22 @@ public final class ReplicaPlacement {
     /** Exceeds any count of replicas on one host, so that sharing a zone always costs more. */
     private static final int SHARED_ZONE_COST = 1 << 10;
 
+    /**
+     * A server's first replicas are not scattered. With so few, scattering would add at most one source to a repair, and
+     * would triple the pairs of servers whose failure halts a shard. See journal/scattered-shards.md.
+     */
+    private static final int UNSCATTERED_REPLICA_COUNT = 3;
+
     private final Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
     private final Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
     private final Int2IntLinkedOpenHashMap leaderCounts = new Int2IntLinkedOpenHashMap();
 
+    private final Long2IntLinkedOpenHashMap sharedShardCounts = new Long2IntLinkedOpenHashMap();
     private final IntToDoubleFunction diskWeights;
 
     /** The servers that may receive replicas, with the totals that let most shards be ruled out in constant time. */
-    public record Candidates(List<Integer> servers, long zoneCount, long hostCount, double minMoveCost) {}
+    public record Candidates(
+            List<Integer> servers, long zoneCount, long hostCount, double minMoveCost, double replicasPerWeight) {}
 
     /** {@code nodes} must include every node that the shards' target replicas or later arguments name. */
     public ReplicaPlacement(List<NodeInfo> nodes, List<ShardInfo> shards) {
@@ -46,14 +57,17 @@ public final class ReplicaPlacement {
         topology.getNodesList().forEach(node -> this.nodes.put(node.getId(), node));
         topology.getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED)
-                .forEach(shard -> countPlacement(Topologies.getPlannedReplicas(shard), 1));
+                .forEach(shard -> {
+                    countPlacement(Topologies.getPlannedReplicas(shard), 1);
+                    leaderCounts.addTo(Topologies.getPreferredLeader(shard), shard.getExtraLeaderWeight());
+                });
     }
 
-    /** Places a new shard on {@code replicaCount} of the {@code candidates}. */
+    /** Places a new shard on {@code replicaCount} of the {@code candidates}, and prefers servers that share few shards. */
     public List<Integer> placeShard(int replicaCount, Collection<Integer> candidates) {
         List<Integer> replicas = new ArrayList<>();
         while (replicas.size() < replicaCount) {
-            replicas.add(chooseServer(replicas, candidates)
+            replicas.add(chooseServer(replicas, candidates, server -> countSharedShards(replicas, server))
                     .orElseThrow(() -> new IllegalArgumentException(
                             replicaCount + " replicas need as many servers, but there are " + candidates.size())));
         }
@@ -62,20 +76,41 @@ public final class ReplicaPlacement {
         return List.copyOf(replicas);
     }
 
+    /** Places the shards of a new cluster, whose leaders then need no rebalancing. */
+    public List<List<Integer>> placeShards(int shardCount, int replicaCount, Collection<Integer> candidates) {
+        List<List<Integer>> placements = IntStream.range(0, shardCount)
+                .mapToObj(shard -> placeShard(replicaCount, candidates))
+                .toList();
+        List<List<Integer>> previous = List.of();
+        while (!placements.equals(previous)) {
+            previous = placements;
+            placements = previous.stream()
+                    .map(replicas -> rebalanceLeader(replicas, 0).orElse(replicas))
+                    .toList();
+        }
+        return placements;
+    }
+
     public Candidates selectCandidates(Collection<Integer> servers) {
         return new Candidates(
                 List.copyOf(servers),
                 countDistinct(servers, NodeInfo::getZone),
                 countDistinct(servers, NodeInfo::getHost),
-                servers.stream().mapToDouble(this::getMoveCost).min().orElse(0));
+                servers.stream().mapToDouble(this::getMoveCost).min().orElse(0),
+                servers.stream()
+                                .mapToInt(server -> replicaCounts.get((int) server))
+                                .sum()
+                        / servers.stream()
+                                .mapToDouble(diskWeights::applyAsDouble)
+                                .sum());
     }
 
     /**
      * Moves one replica to a server that passes {@code hasRoom}, if that spreads the shard better over zones or hosts, or
-     * evens out the replicas without spreading it worse.
+     * evens out the replicas without spreading it worse. With {@code surplusOnly}, only a server above its share gives one up for evenness.
      */
     public Optional<List<Integer>> rebalanceReplicas(
-            List<Integer> replicas, Candidates candidates, IntPredicate hasRoom) {
+            List<Integer> replicas, Candidates candidates, IntPredicate hasRoom, boolean surplusOnly) {
         List<Integer> busiestFirst = new ArrayList<>(replicas);
         busiestFirst.sort(Comparator.comparingDouble(node -> -getRemovedCost(node)));
         if (mayLackSpread(replicas, candidates)) {
@@ -90,6 +125,10 @@ public final class ReplicaPlacement {
             double savedCost = getRemovedCost(node);
             if (candidates.minMoveCost() >= savedCost) {
                 break;
+            }
+            if (surplusOnly
+                    && replicaCounts.get(node) <= candidates.replicasPerWeight() * diskWeights.applyAsDouble(node)) {
+                continue;
             }
             Optional<List<Integer>> evened = moveReplica(
                     replicas, node, candidates, server -> getMoveCost(server) < savedCost && hasRoom.test(server), 0);
@@ -108,20 +147,25 @@ public final class ReplicaPlacement {
                                 .isPresent());
     }
 
-    /** Prefers another replica as leader if that evens out the leader counts. */
-    public Optional<List<Integer>> rebalanceLeader(List<Integer> replicas) {
+    /** Prefers another replica as leader if that evens out the leader counts, in which the shard counts {@code extraWeight} further times. */
+    public Optional<List<Integer>> rebalanceLeader(List<Integer> replicas, int extraWeight) {
         int leaderCount = leaderCounts.get((int) replicas.get(0));
-        return replaceLeader(replicas, server -> leaderCounts.get(server) + 1 < leaderCount);
+        // A busy shard needs a gain in proportion to its weight, because its handover delays many operations.
+        int requiredDifference = 1 + extraWeight + extraWeight / 4;
+        return replaceLeader(
+                replicas, extraWeight, server -> leaderCounts.get(server) + requiredDifference < leaderCount);
     }
 
     /** Prefers as leader the replica that leads the fewest shards, among those that pass {@code canLead}. */
-    public Optional<List<Integer>> replaceLeader(List<Integer> replicas, IntPredicate canLead) {
+    public Optional<List<Integer>> replaceLeader(List<Integer> replicas, int extraWeight, IntPredicate canLead) {
         return replicas.stream()
                 .filter(canLead::test)
                 .min(Comparator.comparingInt(id -> leaderCounts.get((int) id)))
                 .map(successor -> {
                     List<Integer> reordered = new ArrayList<>(replicas);
                     Collections.swap(reordered, 0, reordered.indexOf(successor));
+                    leaderCounts.addTo(replicas.get(0), -extraWeight);
+                    leaderCounts.addTo(successor, extraWeight);
                     return recountReplicas(replicas, reordered);
                 });
     }
@@ -150,14 +194,29 @@ public final class ReplicaPlacement {
     public Optional<Integer> chooseReplacement(List<Integer> replicas, int node, Collection<Integer> candidates) {
         return chooseServer(
                 removeReplica(replicas, node),
-                candidates.stream().filter(server -> server != node).toList());
+                candidates.stream().filter(server -> server != node).toList(),
+                server -> 0);
     }
 
-    private Optional<Integer> chooseServer(List<Integer> replicas, Collection<Integer> candidates) {
+    private Optional<Integer> chooseServer(
+            List<Integer> replicas, Collection<Integer> candidates, ToIntFunction<Integer> getTieBreaker) {
         return candidates.stream()
                 .filter(server -> !replicas.contains(server))
                 .min(Comparator.<Integer>comparingInt(server -> getSharingCost(replicas, server))
-                        .thenComparingDouble(this::getAddedCost));
+                        .thenComparingDouble(this::getAddedCost)
+                        .thenComparingInt(getTieBreaker));
+    }
+
+    private int countSharedShards(List<Integer> replicas, int server) {
+        return replicaCounts.get(server) < UNSCATTERED_REPLICA_COUNT
+                ? 0
+                : replicas.stream()
+                        .mapToInt(replica -> sharedShardCounts.get(getPairKey(replica, server)))
+                        .sum();
+    }
+
+    private static long getPairKey(int server, int otherServer) {
+        return ((long) server << Integer.SIZE) | otherServer;
     }
 
     /** A server costs its replica count squared, over its disk's weight. Every move for evenness lowers the total. */
@@ -174,7 +233,8 @@ public final class ReplicaPlacement {
         return (2 * replicaCounts.get(server) - 1) / diskWeights.applyAsDouble(server);
     }
 
-    private boolean mayLackSpread(List<Integer> replicas, Candidates candidates) {
+    /** Returns whether a zone or host has at least two more of the {@code replicas} than another of the candidates'. */
+    public boolean mayLackSpread(List<Integer> replicas, Candidates candidates) {
         return isUneven(replicas, NodeInfo::getZone, candidates.zoneCount())
                 || isUneven(replicas, NodeInfo::getHost, candidates.hostCount());
     }
@@ -222,7 +282,10 @@ public final class ReplicaPlacement {
     }
 
     private void countPlacement(List<Integer> replicas, int increment) {
-        replicas.forEach(node -> replicaCounts.addTo(node, increment));
+        for (int node : replicas) {
+            replicaCounts.addTo(node, increment);
+            replicas.forEach(peer -> sharedShardCounts.addTo(getPairKey(node, peer), increment));
+        }
         leaderCounts.addTo(replicas.get(0), increment);
     }
 

@@ -11,8 +11,11 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rules of a topology that several modules apply. Node id 0 means none. */
@@ -48,6 +51,21 @@ public final class Topologies {
     /** Returns the members from before the change in progress. New replicas are appended to them. */
     public static List<Integer> getPreviousReplicas(ShardInfo shard) {
         return shard.getReplicasList().subList(0, shard.getTargetReplicasCount());
+    }
+
+    /** Returns the shards whose new replica on {@code node} must fetch nothing at present. */
+    public static Set<Integer> listPausedRebuilds(Topology topology, int node) {
+        return topology.getShardsList().stream()
+                .filter(shard ->
+                        shard.getChangePaused() && !getPreviousReplicas(shard).contains(node))
+                .map(ShardInfo::getId)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    public static List<Integer> listReplacedReplicas(ShardInfo shard) {
+        return getPreviousReplicas(shard).stream()
+                .filter(node -> !shard.getTargetReplicasList().contains(node))
+                .toList();
     }
 
     /** Returns the target replicas as they will be after the shard's planned move, if it has one. */

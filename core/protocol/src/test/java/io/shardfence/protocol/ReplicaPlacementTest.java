@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,9 +22,7 @@ class ReplicaPlacementTest {
         List<Integer> servers = listIds(serverCount);
         List<NodeInfo> nodes = createNodes(serverCount, zoneCount);
         ReplicaPlacement placement = new ReplicaPlacement(nodes, List.of());
-        List<List<Integer>> shards = IntStream.range(0, shardCount)
-                .mapToObj(shard -> placement.placeShard(3, servers))
-                .toList();
+        List<List<Integer>> shards = placement.placeShards(shardCount, 3, servers);
         for (int server : servers) {
             assertThat(shards.stream()
                             .filter(replicas -> replicas.contains(server))
@@ -30,10 +32,32 @@ class ReplicaPlacementTest {
         for (List<Integer> replicas : shards) {
             assertThat(replicas.stream().map(server -> server % zoneCount).distinct())
                     .hasSize(zoneCount);
-            assertThat(placement.rebalanceReplicas(replicas, placement.selectCandidates(servers), server -> true))
+            assertThat(placement.rebalanceReplicas(
+                            replicas, placement.selectCandidates(servers), server -> true, false))
                     .isEmpty();
-            assertThat(placement.rebalanceLeader(replicas)).isEmpty();
+            assertThat(placement.rebalanceLeader(replicas, 0)).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 36, 1, 9", "12, 36, 3, 7", "399, 1197, 3, 13", "399, 3990, 3, 50"})
+    void shardsOfAServerHaveManyDifferentPeers(int serverCount, int shardCount, int zoneCount, int minMeanPeerCount) {
+        List<Integer> servers = listIds(serverCount);
+        ReplicaPlacement placement = new ReplicaPlacement(createNodes(serverCount, zoneCount), List.of());
+        Map<Integer, Set<Integer>> membersByServer = new TreeMap<>();
+
+        for (int shard = 0; shard < shardCount; shard++) {
+            List<Integer> replicas = placement.placeShard(3, servers);
+            replicas.forEach(server -> membersByServer
+                    .computeIfAbsent(server, id -> new TreeSet<>())
+                    .addAll(replicas));
+        }
+
+        assertThat(membersByServer.values().stream()
+                        .mapToInt(members -> members.size() - 1)
+                        .average()
+                        .orElseThrow())
+                .isGreaterThanOrEqualTo(minMeanPeerCount);
     }
 
     @Test
@@ -62,7 +86,7 @@ class ReplicaPlacementTest {
     void rebalancingRestoresLostZone() {
         ReplicaPlacement placement = new ReplicaPlacement(createNodes(4, 3), List.of(createShard(0, 1, 3)));
         assertThat(placement.rebalanceReplicas(
-                        List.of(0, 1, 3), placement.selectCandidates(listIds(4)), server -> true))
+                        List.of(0, 1, 3), placement.selectCandidates(listIds(4)), server -> true, false))
                 .contains(List.of(1, 3, 2));
     }
 

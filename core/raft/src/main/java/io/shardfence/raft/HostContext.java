@@ -10,11 +10,16 @@ import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Objects;
+import java.util.Set;
 
 /** The services and counters that all groups of a process share. */
 final class HostContext {
     final Environment environment;
     final int nodeId;
+
+    /** See {@link RaftHost#setPausedRebuilds}. */
+    Set<Integer> pausedRebuilds = Set.of();
+
     final Scheduler scheduler;
     final LogStore logStore;
     final StateStore stateStore;

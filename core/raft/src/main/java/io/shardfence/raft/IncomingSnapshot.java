@@ -66,8 +66,12 @@ final class IncomingSnapshot {
                 + tables.stream().mapToLong(ArrivingTable::getReceivedByteCount).sum();
     }
 
+    private boolean isPaused() {
+        return host.pausedRebuilds.contains(group.id);
+    }
+
     boolean isStalled() {
-        return host.getNowMs() - lastProgressMs >= STALL_TIMEOUT_MS;
+        return isPaused() || host.getNowMs() - lastProgressMs >= STALL_TIMEOUT_MS;
     }
 
     /** Waiting for a silent source pays for as long as it would take to repeat the transfer from another. */
@@ -91,6 +95,9 @@ final class IncomingSnapshot {
     }
 
     RebuildWait getWait() {
+        if (isPaused()) {
+            return RebuildWait.REBUILD_WAIT_PAUSED;
+        }
         if (tables.isEmpty()) {
             return host.getNowMs() < noSpaceUntilMs
                     ? RebuildWait.REBUILD_WAIT_DISK_SPACE
@@ -114,7 +121,7 @@ final class IncomingSnapshot {
                     ? record.getNextKey()
                     : tables.getLast().table.getEndKey();
             boolean failed = table.hasFile() && table.getFile().getId() == failedTableId;
-            if (table.getStartKey().equals(nextKey) && !failed && lastHeardMs >= noSpaceUntilMs) {
+            if (table.getStartKey().equals(nextKey) && !failed && !isPaused() && lastHeardMs >= noSpaceUntilMs) {
                 tables.add(new ArrivingTable(table));
             }
         }
@@ -122,6 +129,9 @@ final class IncomingSnapshot {
     }
 
     void onTick() {
+        if (isPaused()) {
+            discardTables();
+        }
         long receivedByteCount = getReceivedByteCount();
         if (receivedByteCount > lastReceivedByteCount) {
             lastProgressMs = host.getNowMs();
@@ -142,6 +152,10 @@ final class IncomingSnapshot {
     }
 
     void close() {
+        discardTables();
+    }
+
+    private void discardTables() {
         tables.forEach(ArrivingTable::discard);
         tables.clear();
     }

@@ -19,6 +19,7 @@ import io.shardfence.transfer.TableTransfers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -77,6 +78,11 @@ public final class RaftHost {
     /** Returns the bytes that precede every key of {@code group} in the state store, on each of its replicas. */
     public static byte[] getGroupPrefix(int group) {
         return StorageFormat.getGroupPrefix(group);
+    }
+
+    /** The rebuilds of {@code groups} fetch nothing, and keep what they have ingested for as long as their source keeps its snapshot. */
+    public void setPausedRebuilds(Set<Integer> groups) {
+        host.pausedRebuilds = groups;
     }
 
     /** Returns a range that encloses the keys of {@code group}'s state machine, none of which is empty. */

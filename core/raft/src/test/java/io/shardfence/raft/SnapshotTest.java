@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.RebuildWait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -229,6 +230,43 @@ class SnapshotTest {
 
         assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isZero();
         assertThat(cluster.getHistory(GROUP).getLastIndex()).isGreaterThan(firstIndex + 50);
+    }
+
+    @Test
+    void writesAreNotSlowedForANewMemberBesideHealthyVoters() {
+        TestCluster cluster = new TestCluster(1, 3, TestCluster.TINY_OPTIONS);
+        cluster.bootstrapGroup(GROUP, List.of(1, 2));
+        while (cluster.getReplica(1).log.getBaseIndex() < 300
+                || cluster.getReplica(2).log.getBaseIndex() < 300) {
+            cluster.commitCommands(50);
+        }
+        cluster.getNode(3).host.getPacer().setRateLimit(1_000);
+        cluster.setTargetVoters(GROUP, List.of(1, 2, 3));
+        cluster.scheduler.repeat(5, () -> cluster.getMachine(1).proposeCommand(200));
+        cluster.waitUntil(
+                () -> cluster.getNode(3).host.describeRebuilds().stream().anyMatch(RebuildStatus::getThrottlingWrites));
+        long firstIndex = cluster.getHistory(GROUP).getLastIndex();
+
+        cluster.scheduler.runFor(1_000);
+
+        assertThat(cluster.getHistory(GROUP).getLastIndex() - firstIndex).isGreaterThanOrEqualTo(195);
+    }
+
+    @Test
+    void pausedTransferFetchesNothingAndThenEndsWithoutARestart() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+        RaftHost receiver = cluster.getNode(3).host;
+
+        receiver.setPausedRebuilds(Set.of(GROUP));
+        cluster.scheduler.runFor(1_000);
+        long expectedByteCount = getRebuild(cluster).getReceivedByteCount();
+        cluster.scheduler.runFor(120_000);
+
+        assertThat(getRebuild(cluster).getReceivedByteCount()).isPositive().isEqualTo(expectedByteCount);
+        assertThat(getRebuild(cluster).getWait()).isEqualTo(RebuildWait.REBUILD_WAIT_PAUSED);
+        receiver.setPausedRebuilds(Set.of());
+        assertTransferEndsWithoutRestart(cluster);
     }
 
     @Test

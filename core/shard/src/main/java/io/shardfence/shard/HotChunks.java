@@ -19,6 +19,8 @@ final class HotChunks {
     private List<ChunkActivity> hottest = List.of();
     private long intervalBeginMs;
     private int skippedCount;
+    private long sampleCount;
+    private long operationsPerSecond;
 
     HotChunks(long nowMs) {
         intervalBeginMs = nowMs;
@@ -31,6 +33,7 @@ final class HotChunks {
     }
 
     void recordSample(int chunk) {
+        sampleCount++;
         if (sampleCounts.size() < MAX_COUNTED_CHUNK_COUNT || sampleCounts.containsKey(chunk)) {
             sampleCounts.addTo(chunk, 1);
         }
@@ -48,9 +51,16 @@ final class HotChunks {
                             .setOperationsPerSecond(1000L * SAMPLE_STRIDE * count.getIntValue() / elapsedMs)
                             .build())
                     .toList();
+            operationsPerSecond = 1000L * SAMPLE_STRIDE * sampleCount / elapsedMs;
+            sampleCount = 0;
             sampleCounts.clear();
             intervalBeginMs = nowMs;
         }
         return hottest;
+    }
+
+    /** Returns the rate on all chunks in the interval of the latest {@link #collectHottest}. */
+    long getOperationsPerSecond() {
+        return operationsPerSecond;
     }
 }

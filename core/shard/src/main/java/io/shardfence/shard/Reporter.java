@@ -86,7 +86,8 @@ final class Reporter {
             nextBroadcastMs =
                     lastReportMs + BROADCAST_INTERVAL_MS - server.env().random().nextLong(BROADCAST_INTERVAL_MS / 5);
             builder.setChunkSizes(state.getSamples().computeSizes().toBuilder()
-                    .addAllHottestChunks(hotChunks.collectHottest(lastReportMs)));
+                    .addAllHottestChunks(hotChunks.collectHottest(lastReportMs))
+                    .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion);
             }

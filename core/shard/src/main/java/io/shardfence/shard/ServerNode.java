@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
@@ -324,6 +325,8 @@ public final class ServerNode implements Endpoint {
     private void publishTopology() {
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
+        raftHost.setPausedRebuilds(
+                Topologies.listPausedRebuilds(getTopology(), server.env().nodeId()));
     }
 
     private boolean leadsShard(int shardId) {

@@ -111,6 +111,10 @@ public record ClusterFile(
         return withMembers(nodes, List.copyOf(names), shards);
     }
 
+    public ClusterFile withLeavingNames(List<String> names) {
+        return withMembers(nodes, names, shards);
+    }
+
     /** Returns a copy that does not mention the node, not even as an initial replica. */
     public ClusterFile withoutNode(String name) {
         List<NodeEntry> newNodes = new ArrayList<>(nodes);

@@ -115,9 +115,10 @@ public final class ClusterFileBuilder {
         ReplicaPlacement placement =
                 new ReplicaPlacement(servers.stream().map(NodeEntry::toNodeInfo).toList(), List.of());
         List<Integer> serverIds = servers.stream().map(NodeEntry::id).toList();
+        List<List<Integer>> placements = placement.placeShards(shardCount, replicaCount, serverIds);
         List<InitialShard> shards = new ArrayList<>();
         for (int shard = 0; shard < shardCount; shard++) {
-            List<String> replicas = placement.placeShard(replicaCount, serverIds).stream()
+            List<String> replicas = placements.get(shard).stream()
                     .map(id -> nodes.get(id - 1).name())
                     .toList();
             shards.add(new InitialShard(replicas, getWeight(shard)));

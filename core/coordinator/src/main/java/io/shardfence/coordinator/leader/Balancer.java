@@ -60,7 +60,7 @@ final class Balancer {
             repair.openMoves(isWindowOpen);
         }
         int minFreeCount = fillsEverySlot ? 1 : Math.max(1, opener.getMaxSlotCount() / MIN_FREE_SLOT_DIVISOR);
-        if (opener.getFreeSlotCount() < minFreeCount || !isWindowOpen) {
+        if (opener.getFreeSlotCount() < minFreeCount || !isWindowOpen || loads.awaitsWeights()) {
             return;
         }
         ServerTraffic queued = new ServerTraffic(context);

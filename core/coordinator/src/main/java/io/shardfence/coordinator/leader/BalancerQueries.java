@@ -20,7 +20,7 @@ record BalancerQueries(
         status.setMovesInFlight(opener.getMovesInFlight())
                 .addAllPendingReplicaWork(replicaRepair.describePendingWork())
                 .addAllPendingChunkWork(chunkRepair.describePendingWork());
-        loads.updateWeights(replicaRepair.isSettled());
+        loads.updateWeights(replicaRepair);
         return describeMoves(status) || status.getPendingReplicaWorkCount() + status.getPendingChunkWorkCount() > 0;
     }
 

@@ -21,10 +21,7 @@ import java.util.Map;
 final class ChunkRepair {
     private static final int MAX_DESCRIPTION_COUNT = 10;
     /** Each chunk costs a scan of the shards, and a stop must not wait for many of those. */
-    private static final int MAX_CHUNKS_PER_TICK = 64;
-
-    /** The store frees the space of moved rows within this time. Until then the disk would call for further moves. */
-    private static final long RECLAIM_DELAY_MS = 10_000;
+    private static final int MAX_CHUNKS_PER_TICK = 16;
 
     private static final long RETRY_DELAY_MS = 500;
 
@@ -114,7 +111,8 @@ final class ChunkRepair {
             shedFromDonors(server, shedding);
         }
         if (getLeavingBytes(server) > 0) {
-            shedding.expiryMs = context.getNowMs() + RECLAIM_DELAY_MS;
+            // Until the space is free, the disk would call for further moves.
+            shedding.expiryMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
         }
     }
 
@@ -186,11 +184,17 @@ final class ChunkRepair {
     }
 
     private int findRecipient(List<Integer> allowed, long byteCount, double limit) {
-        return allowed.stream()
-                .filter(shard ->
-                        opener.canAddCopy(shard) && loads.getDiskSpace().getShardRoom(shard, limit) > byteCount)
-                .min(Comparator.comparingLong(loads::getMaxLoad))
-                .orElse(-1);
+        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(opener.getRecipientHealth()::isAvoided)
+                .thenComparingLong(loads::getMaxLoad);
+        int best = -1;
+        for (int shard : allowed) {
+            if ((best < 0 || order.compare(shard, best) < 0)
+                    && opener.canAddCopy(shard)
+                    && loads.getDiskSpace().getShardRoom(shard, limit) > byteCount) {
+                best = shard;
+            }
+        }
+        return best;
     }
 
     /** Only a drain puts a chunk outside its rule, and its beginning and its end change the topology's version. */

@@ -21,6 +21,9 @@ final class DiskSpace {
     static final double SHED_LIMIT = 0.90;
     static final double HARD_LIMIT = 0.95;
 
+    /** The store frees the space of moved rows within this time. */
+    static final long RECLAIM_DELAY_MS = 10_000;
+
     /** A server makes this share of its usable space free beyond what a planned replica needs, so that writes do not use it up. */
     private static final double PLANNED_ROOM_SLACK = 0.02;
 

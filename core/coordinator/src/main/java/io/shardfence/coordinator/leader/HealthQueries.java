@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -95,8 +96,16 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
                                 + (failing.size() - unavailableCount) + " have no spare replica");
     }
 
-    private static int getRequiredSpareCount(GroupCondition group) {
-        return group.group() == Groups.COORDINATOR && group.listVoters().size() < MIN_REDUNDANT_VOTER_COUNT ? 0 : 1;
+    /** A retired shard holds no row. It matters only that it can answer stale routes and snapshots. */
+    boolean isRetired(GroupCondition group) {
+        return group.group() != Groups.COORDINATOR
+                && context.state().membership.getStatus(group.group()) == ShardStatus.SHARD_STATUS_RETIRED;
+    }
+
+    private int getRequiredSpareCount(GroupCondition group) {
+        boolean isSmallCoordinatorGroup =
+                group.group() == Groups.COORDINATOR && group.listVoters().size() < MIN_REDUNDANT_VOTER_COUNT;
+        return isSmallCoordinatorGroup || isRetired(group) ? 0 : 1;
     }
 
     private AdminReply.Builder checkRestart(String name, List<GroupCondition> groups) {

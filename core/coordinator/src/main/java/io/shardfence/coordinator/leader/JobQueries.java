@@ -92,6 +92,7 @@ record JobQueries(LeaderContext context, JobDrivers drivers, CapacityCheck capac
         }
         recipients.remove(shard);
         return PlanReply.newBuilder()
+                .addAllRules(state.placementRules.describeDrainRules(state.map, shard))
                 .setChunkCount(state.map.getChunkCount(shard))
                 .setEstimatedBytes(context.reports().getReport(shard).getByteCount())
                 .addDonors(shard)

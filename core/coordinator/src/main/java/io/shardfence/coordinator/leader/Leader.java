@@ -27,6 +27,8 @@ public final class Leader implements StateListener {
     private final ShardLoads loads;
     private final ReplicaRepair replicaRepair;
     private final NodeRemovals removals;
+    private final OperationRates operationRates;
+    private final HotChunkMover hotChunkMover;
     private final MoveOpener opener;
     private final KeptCopies keptCopies;
     private final ProgressMeter balancerMeter;
@@ -63,7 +65,9 @@ public final class Leader implements StateListener {
         rollbackDetector = new RollbackDetector(context, proposer, directives);
         ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);
         balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);
-        topologyDriver = new TopologyDriver(context, proposer, replicaRepair);
+        operationRates = new OperationRates(context);
+        hotChunkMover = new HotChunkMover(context, opener, loads, operationRates);
+        topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates);
         topologyPublisher = new TopologyPublisher(context);
 
         holdExpiry = new HoldExpiry(context, proposer);
@@ -92,7 +96,7 @@ public final class Leader implements StateListener {
                 .setBeginTerm(BeginTerm.newBuilder().setLeaderNode(context.env().nodeId())));
         proposer.flushActions();
         moves.inheritCopies();
-        loads.updateWeights(false);
+        loads.updateWeights(replicaRepair);
         loads.onTick();
         jobs.onTick();
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
@@ -179,15 +183,19 @@ public final class Leader implements StateListener {
     }
 
     public void onTick() {
+        operationRates.onTick();
         topologyDriver.onTick();
         removals.onTick();
-        loads.updateWeights(replicaRepair.isSettled());
+        loads.updateWeights(replicaRepair);
         loads.onTick();
         jobs.onTick();
         stopGrace.submitDueCalls();
         if (!stopGrace.isDelaying()) {
             jobs.advanceJobs();
             balancer.openMoves(true);
+            if (replicaRepair.isSettled() && balancer.isWindowOpen()) {
+                hotChunkMover.openMoves();
+            }
         }
         if (opener.getSlotCount("") == 0) {
             balancerMeter.restart();

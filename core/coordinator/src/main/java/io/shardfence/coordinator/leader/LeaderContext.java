@@ -5,10 +5,14 @@ import io.shardfence.coordinator.monitor.ShardReports;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.coordinator.state.CoordinatorRules;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.raft.Replica;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.Stream;
 
 /** What the parts of the leader of one term share. {@code laggingShards} have long left a list unacknowledged. */
 public record LeaderContext(
@@ -67,5 +71,12 @@ public record LeaderContext(
         return (long) ((double) reports.getReport(shard).getByteCount()
                 * chunkCount
                 / Math.max(1, state.map.getChunkCount(shard)));
+    }
+
+    /** Returns what the shard's leader says of the members that the change in progress adds. */
+    Stream<MemberHealth> listNewMembers(ShardInfo shard) {
+        return shard.getTargetReplicasList().stream()
+                .filter(node -> !Topologies.getPreviousReplicas(shard).contains(node))
+                .map(node -> liveness.getMemberHealth(shard.getId(), node));
     }
 }

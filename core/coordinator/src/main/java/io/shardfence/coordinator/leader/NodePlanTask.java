@@ -34,6 +34,7 @@ final class NodePlanTask implements QueryTask {
     private final boolean isForced;
     private final ReplicaPlanner planner;
     private boolean isReplacing = true;
+    private boolean surplusOnly = true;
     private boolean hasChanged;
     private int nextShard;
 
@@ -68,7 +69,10 @@ final class NodePlanTask implements QueryTask {
             return null;
         }
         if (!isReplacing && !hasChanged) {
-            return AdminReply.newBuilder().setNodePlan(describePlan());
+            if (!surplusOnly) {
+                return AdminReply.newBuilder().setNodePlan(describePlan());
+            }
+            surplusOnly = false;
         }
         isReplacing = false;
         hasChanged = false;
@@ -81,7 +85,7 @@ final class NodePlanTask implements QueryTask {
         if (isReplacing && shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING) {
             changed = planner.replaceReplica(shard, server -> isForced);
         } else if (planner.canRebalance(shard)) {
-            changed = planner.rebalanceReplicas(shard);
+            changed = planner.rebalanceReplicas(before.getShards(shard.getId()), shard, surplusOnly);
         }
         changed.ifPresent(planned -> after.setShards(shard.getId(), planned));
         hasChanged |= changed.isPresent();
@@ -117,7 +121,7 @@ final class NodePlanTask implements QueryTask {
         }
         servers.keySet().retainAll(changedServers);
         servers.values().forEach(reply::addServers);
-        planner.getBlockers().stream().distinct().limit(MAX_BLOCKER_COUNT).forEach(reply::addBlockers);
+        planner.getBlockers().stream().limit(MAX_BLOCKER_COUNT).forEach(reply::addBlockers);
         return reply.build();
     }
 }

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** What only the leader knows of the removal of a server: its size, whether it fits, and how far it is. */
 final class NodeRemovals {
@@ -104,7 +103,7 @@ final class NodeRemovals {
         }
         if (shards.stream().anyMatch(Topologies::isChangingReplicas)) {
             return shards.stream()
-                    .flatMap(shard -> listNewMembers(shard)
+                    .flatMap(shard -> context.listNewMembers(shard)
                             .filter(MemberHealth::hasRebuild)
                             .map(member -> "the rebuild of shard " + shard.getId() + " on "
                                     + context.liveness().getNodeName(member.getNode())
@@ -154,7 +153,7 @@ final class NodeRemovals {
     }
 
     private long getRemainingBytes(ShardInfo shard) {
-        double doneFraction = listNewMembers(shard)
+        double doneFraction = context.listNewMembers(shard)
                 .mapToDouble(member -> member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE
                         ? 1
                         : (double) member.getRebuild().getReceivedByteCount()
@@ -166,12 +165,6 @@ final class NodeRemovals {
                 .max()
                 .orElse(0);
         return (long) (Math.max(0, 1 - doneFraction) * (double) getRowBytes(shard));
-    }
-
-    private Stream<MemberHealth> listNewMembers(ShardInfo shard) {
-        return shard.getTargetReplicasList().stream()
-                .filter(node -> !Topologies.getPreviousReplicas(shard).contains(node))
-                .map(node -> context.liveness().getMemberHealth(shard.getId(), node));
     }
 
     private List<ShardInfo> listHostedShards(NodeInfo server) {

@@ -25,6 +25,7 @@ final class RebuildText {
         }
         switch (rebuild.getWait()) {
             case REBUILD_WAIT_OTHER_REBUILDS -> details.add("waiting for its node's other rebuilds");
+            case REBUILD_WAIT_PAUSED -> details.add("paused");
             case REBUILD_WAIT_SOURCE -> details.add("waiting for a source");
             case REBUILD_WAIT_DISK_SPACE -> details.add("waiting for disk space");
             case REBUILD_WAIT_DISK -> details.add("limited by its disk");

@@ -7,8 +7,9 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 
 /** The next changes of replicas and leaders. It is made in bounded steps, so that a stop waits for at most one. */
 final class ReplicaPlan {
@@ -30,7 +31,12 @@ final class ReplicaPlan {
     private final ReplicaPlanner planner;
     private final Int2IntLinkedOpenHashMap newReplicaCounts = new Int2IntLinkedOpenHashMap();
     private final List<ShardInfo> changes = new ArrayList<>();
+    /** The balancing passes repeat on drafts until none improves, so that no replica is copied to a server that passes it on. */
+    private final Map<Integer, ShardInfo> drafts = new LinkedHashMap<>();
+
+    private boolean hasImprovedDraft;
     private Phase phase = Phase.REQUIRED;
+    private boolean hasDeferredChange;
     private boolean finished;
     private int nextIndex;
     private int stepCount;
@@ -41,6 +47,8 @@ final class ReplicaPlan {
     /** A phase runs only if the earlier ones found no change. */
     private enum Phase {
         REQUIRED,
+        /** Takes replicas only from servers above their share, which then need none back. */
+        REPLICA_SURPLUS,
         REPLICA_BALANCE,
         LEADER_BALANCE
     }
@@ -52,27 +60,28 @@ final class ReplicaPlan {
         planner = new ReplicaPlanner(context, topology, space, inputs.servers(), MAX_FORECAST_REPLICA_COUNT);
         inputs.ledShards().stream()
                 .map(topology::getShards)
-                .filter(Topologies::isChangingReplicas)
-                .forEach(this::countNewReplica);
+                .flatMap(shard -> shard.getReplicasList().stream().skip(shard.getTargetReplicasCount()))
+                .forEach(server -> newReplicaCounts.addTo(server, 1));
     }
 
     /** The inputs must still be current. */
     void runStep() {
         long maxWorkCount = planner.getWorkCount() + WORK_PER_STEP;
         while (!finished && planner.getWorkCount() < maxWorkCount) {
-            if (nextIndex < inputs.ledShards().size() && changes.size() < MAX_CHANGE_COUNT) {
-                ShardInfo shard = context.state()
-                        .getTopology()
-                        .getShards(inputs.ledShards().get(nextIndex++));
-                planShard(shard).ifPresent(changed -> addChange(shard, changed));
-            } else if (changes.isEmpty() && phase != Phase.LEADER_BALANCE) {
-                phase = phase == Phase.REQUIRED ? Phase.REPLICA_BALANCE : Phase.LEADER_BALANCE;
-                nextIndex = 0;
+            if (nextIndex < inputs.ledShards().size() && changes.size() + drafts.size() < MAX_CHANGE_COUNT) {
+                planShard(getShard(inputs.ledShards().get(nextIndex++)));
             } else {
-                finished = true;
+                endPass();
             }
         }
-        finished |= !changes.isEmpty() && ++stepCount >= MAX_STEP_COUNT_WITH_CHANGES;
+        finished |= changes.size() + drafts.size() > 0 && ++stepCount >= MAX_STEP_COUNT_WITH_CHANGES;
+        if (finished) {
+            // A draft can have returned to the present servers.
+            drafts.values().stream()
+                    .filter(draft -> Topologies.isChangingReplicas(draft)
+                            || draft.hasPlannedMove() != getShard(draft.getId()).hasPlannedMove())
+                    .forEach(this::addChange);
+        }
     }
 
     Inputs getInputs() {
@@ -92,6 +101,10 @@ final class ReplicaPlan {
         return phase != Phase.REQUIRED;
     }
 
+    boolean hasDeferredChange() {
+        return hasDeferredChange;
+    }
+
     List<String> getBlockers() {
         return planner.getBlockers();
     }
@@ -100,15 +113,41 @@ final class ReplicaPlan {
         return planner.hasLackedRoom();
     }
 
-    private Optional<ShardInfo> planShard(ShardInfo shard) {
+    private void planShard(ShardInfo shard) {
         if (phase == Phase.REQUIRED) {
-            return planner.replaceReplica(shard, this::isRemovalForced)
-                    .or(() -> planner.moveLeaderOutOfMaintenance(shard));
+            planner.replaceReplica(shard, this::isRemovalForced)
+                    .or(() -> planner.moveLeaderOutOfMaintenance(shard))
+                    .ifPresent(this::addChange);
+        } else if (!Topologies.isChangingReplicas(shard) && planner.canRebalance(shard)) {
+            if (phase != Phase.LEADER_BALANCE) {
+                improveDraft(shard);
+            } else {
+                planner.rebalanceLeader(shard).ifPresent(this::addChange);
+            }
         }
-        if (Topologies.isChangingReplicas(shard) || !planner.canRebalance(shard)) {
-            return Optional.empty();
+    }
+
+    private void improveDraft(ShardInfo shard) {
+        planner.rebalanceReplicas(shard, drafts.getOrDefault(shard.getId(), shard), phase == Phase.REPLICA_SURPLUS)
+                .ifPresent(draft -> {
+                    drafts.put(shard.getId(), draft);
+                    hasImprovedDraft = true;
+                });
+    }
+
+    private void endPass() {
+        nextIndex = 0;
+        if (hasImprovedDraft) {
+            hasImprovedDraft = false;
+        } else if (changes.isEmpty() && drafts.isEmpty() && phase != Phase.LEADER_BALANCE) {
+            phase = switch (phase) {
+                case REQUIRED -> Phase.REPLICA_SURPLUS;
+                case REPLICA_SURPLUS -> Phase.REPLICA_BALANCE;
+                case REPLICA_BALANCE, LEADER_BALANCE -> Phase.LEADER_BALANCE;
+            };
+        } else {
+            finished = true;
         }
-        return phase == Phase.REPLICA_BALANCE ? planner.rebalanceReplicas(shard) : planner.rebalanceLeader(shard);
     }
 
     /** A removal that version 0.3.0 began has no job, and no check of the spread. */
@@ -119,15 +158,19 @@ final class ReplicaPlan {
     }
 
     /** Leaves out a change that would give a server too many new replicas at once. A later plan makes it. */
-    private void addChange(ShardInfo shard, ShardInfo changed) {
-        if (changed.getReplicasCount() == shard.getReplicasCount()
-                || countNewReplica(changed) <= MAX_NEW_REPLICAS_PER_SERVER) {
+    private void addChange(ShardInfo changed) {
+        List<Integer> addedServers = changed.getReplicasList()
+                .subList(getShard(changed.getId()).getReplicasCount(), changed.getReplicasCount());
+        if (addedServers.stream()
+                .allMatch(server -> newReplicaCounts.get((int) server) < MAX_NEW_REPLICAS_PER_SERVER)) {
+            addedServers.forEach(server -> newReplicaCounts.addTo(server, 1));
             changes.add(changed);
+        } else {
+            hasDeferredChange = true;
         }
     }
 
-    /** Counts the shard's newest replica, and returns the count of its server. */
-    private int countNewReplica(ShardInfo shard) {
-        return newReplicaCounts.addTo(shard.getReplicas(shard.getReplicasCount() - 1), 1) + 1;
+    private ShardInfo getShard(int id) {
+        return context.state().getTopology().getShards(id);
     }
 }

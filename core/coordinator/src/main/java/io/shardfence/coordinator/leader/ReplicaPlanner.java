@@ -4,16 +4,20 @@ import io.shardfence.coordinator.state.FailureDomain;
 import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.PlannedReplicaMove;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
@@ -37,7 +41,10 @@ final class ReplicaPlanner {
     private final DiskSpace space;
     private final FullnessForecast forecast;
     private final Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
-    private final List<String> blockers = new ArrayList<>();
+    /** The servers that a repair is replacing. One that has returned seems empty, but will get its replicas back. */
+    private final Set<Integer> replacedServers = new LinkedHashSet<>();
+
+    private final Set<String> blockers = new LinkedHashSet<>();
     private @Nullable IntToDoubleFunction latestFullness;
     private int remainingForecastCount;
     private long workCount;
@@ -54,6 +61,9 @@ final class ReplicaPlanner {
         candidates = placement.selectCandidates(servers.available());
         forecast = new FullnessForecast(context, topology, space, servers);
         topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
+        topology.getShardsList().stream()
+                .filter(shard -> Topologies.isChangingReplicas(shard) && !shard.getRebalancing())
+                .forEach(shard -> replacedServers.addAll(Topologies.listReplacedReplicas(shard)));
     }
 
     /**
@@ -71,17 +81,18 @@ final class ReplicaPlanner {
         }
         boolean keepsSpread = !servers.lost().contains(source) && !isForced.test(getNode(source));
         // The forecast includes the present plan, so it is read before that is taken back.
-        boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source
-                && getLatestFullness().applyAsDouble(shard.getPlannedMove().getToNode()) <= 1;
+        boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source && isFeasible(shard.getPlannedMove());
         ShardInfo unplanned =
                 recordChange(shard, shard.toBuilder().clearPlannedMove().build());
         List<Integer> successors = listSuccessors(replicas, source, keepsSpread);
-        boolean usesForecast = !canKeepPlan && !successors.isEmpty() && remainingForecastCount > 0;
-        if (usesForecast) {
-            remainingForecastCount--;
-            latestFullness = null;
+        if (canKeepPlan) {
+            // The chunk moves also make room on servers that would spread the shard worse than the planned one.
+            int maxCost =
+                    getSharingCost(replicas, source, shard.getPlannedMove().getToNode());
+            successors.removeIf(server -> getSharingCost(replicas, source, server) > maxCost);
         }
-        successors.sort(Comparator.comparingDouble(server -> getLatestFullness().applyAsDouble(server)));
+        boolean usesForecast = !canKeepPlan && !successors.isEmpty() && remainingForecastCount > 0;
+        sortByFullness(successors, usesForecast);
         ShardInfo result = beginReplacement(unplanned, source, successors)
                 .or(() -> canKeepPlan ? Optional.of(shard) : Optional.empty())
                 .or(() -> usesForecast ? planReplacement(unplanned, source, successors) : Optional.empty())
@@ -99,35 +110,54 @@ final class ReplicaPlanner {
                 && servers.available().containsAll(shard.getTargetReplicasList());
     }
 
-    Optional<ShardInfo> rebalanceReplicas(ShardInfo shard) {
-        List<Integer> replicas = shard.getTargetReplicasList();
+    /** Improves {@code draft}, which is {@code shard} or this plan's earlier result for it, by one further move. */
+    Optional<ShardInfo> rebalanceReplicas(ShardInfo shard, ShardInfo draft, boolean surplusOnly) {
+        if (draft.hasPlannedMove()) {
+            return draft.equals(shard) ? continueSpreading(shard) : Optional.empty();
+        }
+        List<Integer> replicas = draft.getTargetReplicasList();
         Optional<List<Integer>> targets = placement.rebalanceReplicas(
-                replicas, candidates, server -> hasRoom(shard, server, DiskSpace.BALANCE_LIMIT));
+                replicas,
+                candidates,
+                server -> !replacedServers.contains(server) && hasRoom(shard, server, DiskSpace.BALANCE_LIMIT),
+                surplusOnly);
         if (targets.isEmpty() && lackedRoom && placement.canSpread(replicas, candidates)) {
+            Optional<ShardInfo> planned =
+                    draft.equals(shard) && remainingForecastCount > 0 ? planSpreading(shard) : Optional.empty();
+            if (planned.isPresent()) {
+                return planned;
+            }
             blockers.add("shard " + shard.getId()
                     + " has replicas in one zone or on one host, and no server elsewhere has room");
         }
         return targets.map(chosen -> reserveRoom(
-                shard, setTargets(shard, chosen).setRebalancing(true).build()));
+                draft,
+                setTargets(shard, chosen)
+                        .clearPlannedMove()
+                        .setRebalancing(true)
+                        .build()));
     }
 
     Optional<ShardInfo> rebalanceLeader(ShardInfo shard) {
         return placement
-                .rebalanceLeader(shard.getTargetReplicasList())
+                .rebalanceLeader(shard.getTargetReplicasList(), shard.getExtraLeaderWeight())
                 .map(targets -> setTargets(shard, targets).build());
     }
 
     Optional<ShardInfo> moveLeaderOutOfMaintenance(ShardInfo shard) {
         return servers.inMaintenance().contains(Topologies.getPreferredLeader(shard))
                 ? placement
-                        .replaceLeader(shard.getTargetReplicasList(), servers.available()::contains)
+                        .replaceLeader(
+                                shard.getTargetReplicasList(),
+                                shard.getExtraLeaderWeight(),
+                                servers.available()::contains)
                         .map(targets -> setTargets(shard, targets).build())
                 : Optional.empty();
     }
 
     /** Describes the moves that are needed but cannot begin. */
     List<String> getBlockers() {
-        return blockers;
+        return List.copyOf(blockers);
     }
 
     boolean hasLackedRoom() {
@@ -139,12 +169,82 @@ final class ReplicaPlanner {
         return workCount;
     }
 
+    private Optional<ShardInfo> planSpreading(ShardInfo shard) {
+        List<Integer> replicas = shard.getTargetReplicasList();
+        int source =
+                Collections.max(replicas, Comparator.comparingInt(server -> getSharingCost(replicas, server, server)));
+        List<Integer> successors = listSuccessors(replicas, source, false);
+        successors.removeIf(
+                server -> getSharingCost(replicas, source, server) >= getSharingCost(replicas, source, source));
+        if (!haveRoomForAllSpreading(successors)) {
+            remainingForecastCount--;
+            return Optional.empty();
+        }
+        sortByFullness(successors, true);
+        ShardInfo.Builder result = planReplacement(shard, source, successors).orElse(shard).toBuilder();
+        if (result.hasPlannedMove()) {
+            result.getPlannedMoveBuilder().setImprovesSpread(true);
+        }
+        return Optional.of(recordChange(shard, result.build())).filter(ShardInfo::hasPlannedMove);
+    }
+
+    /** Without that room, the chunk moves would only put the same rows into the shards that stay badly spread. */
+    private boolean haveRoomForAllSpreading(List<Integer> successors) {
+        List<ShardInfo> shards = context.state().getTopology().getShardsList();
+        workCount += (long) FORECAST_WORK_PER_SHARD * shards.size();
+        long neededBytes = shards.stream()
+                .filter(shard -> placement.mayLackSpread(Topologies.getPlannedReplicas(shard), candidates))
+                .mapToLong(shard -> space.getReplicaBytes(shard.getId()))
+                .sum();
+        return successors.stream()
+                        .mapToLong(server -> Math.min(neededBytes, space.getServerRoom(server, DiskSpace.SHED_LIMIT)))
+                        .sum()
+                >= neededBytes;
+    }
+
+    private Optional<ShardInfo> continueSpreading(ShardInfo shard) {
+        int server = shard.getPlannedMove().getToNode();
+        // The planned replica already counts on its server.
+        if (space.getServerRoom(server, space.getTransferLimit(server, DiskSpace.HARD_LIMIT)) > 0) {
+            return Optional.of(setTargets(shard, Topologies.getPlannedReplicas(shard))
+                    .clearPlannedMove()
+                    .setRebalancing(true)
+                    .build());
+        }
+        if (!isFeasible(shard.getPlannedMove())) {
+            return Optional.of(
+                    recordChange(shard, shard.toBuilder().clearPlannedMove().build()));
+        }
+        lackedRoom = true;
+        blockers.add(describeBlocker(shard, shard.getPlannedMove().getFromNode(), false));
+        return Optional.empty();
+    }
+
+    /** A move is planned at a lower fullness than this allows, so noise in the forecast does not take it back. */
+    private boolean isFeasible(PlannedReplicaMove move) {
+        return getLatestFullness().applyAsDouble(move.getToNode()) <= 1;
+    }
+
+    private void sortByFullness(List<Integer> successors, boolean usesFreshForecast) {
+        if (usesFreshForecast) {
+            remainingForecastCount--;
+            latestFullness = null;
+        }
+        successors.sort(Comparator.comparingDouble(server -> getLatestFullness().applyAsDouble(server)));
+    }
+
+    /** Returns the cost of {@code server} in the place of {@code source} among {@code replicas}. */
+    private int getSharingCost(List<Integer> replicas, int source, int server) {
+        return placement.getSharingCost(
+                replicas.stream().filter(replica -> replica != source).toList(), server);
+    }
+
     private List<Integer> listSuccessors(List<Integer> replicas, int source, boolean keepsSpread) {
         List<Integer> successors = new ArrayList<>(candidates.servers());
         successors.removeAll(replicas);
-        List<Integer> others = listOthers(replicas, source);
+
         successors.removeIf(server -> keepsSpread
-                && placement.getSharingCost(others, server) > placement.getSharingCost(others, source)
+                && getSharingCost(replicas, source, server) > getSharingCost(replicas, source, source)
                 && FailureDomain.findNewlyCritical(
                                 this::getNode, replicas, Topologies.substituteReplica(replicas, source, server))
                         .isPresent());
@@ -170,10 +270,10 @@ final class ReplicaPlanner {
      */
     private Optional<ShardInfo> planReplacement(ShardInfo shard, int source, List<Integer> successors) {
         List<Integer> replicas = shard.getTargetReplicasList();
-        List<Integer> others = listOthers(replicas, source);
+
         Map<Integer, List<Integer>> successorsByCost = successors.stream()
                 .collect(Collectors.groupingBy(
-                        server -> placement.getSharingCost(others, server), TreeMap::new, Collectors.toList()));
+                        server -> getSharingCost(replicas, source, server), TreeMap::new, Collectors.toList()));
         ShardInfo.Builder planned = shard.toBuilder();
         double minFullness = Double.MAX_VALUE;
         for (List<Integer> equallySpread : successorsByCost.values()) {
@@ -248,10 +348,6 @@ final class ReplicaPlanner {
     private static Stream<Integer> listHosts(ShardInfo shard) {
         return Stream.concat(shard.getReplicasList().stream(), Topologies.getPlannedReplicas(shard).stream())
                 .distinct();
-    }
-
-    private static List<Integer> listOthers(List<Integer> replicas, int source) {
-        return replicas.stream().filter(server -> server != source).toList();
     }
 
     private static ShardInfo.Builder setTargets(ShardInfo shard, List<Integer> targets) {

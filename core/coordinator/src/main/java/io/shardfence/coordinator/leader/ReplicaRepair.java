@@ -28,6 +28,10 @@ final class ReplicaRepair {
     private @Nullable ReplicaPlan finishedPlan;
     private @Nullable ReplicaPlan nextPlan;
     private long expiryMs;
+    private boolean aboutToMove;
+
+    /** Until then a move for evenness may free the room that a further one lacks. */
+    private long roomExpectedUntilMs = Long.MIN_VALUE;
 
     ReplicaRepair(LeaderContext context, ShardLoads loads) {
         this.context = context;
@@ -62,35 +66,43 @@ final class ReplicaRepair {
         return finishedPlan != null && !finishedPlan.getBlockers().isEmpty();
     }
 
+    /** Returns whether the last plan that finished moves a replica. The next one follows as soon as its changes are logged. */
+    boolean isAboutToMove() {
+        return aboutToMove;
+    }
+
     /** Returns whether a plan needs further calls of {@link #planChanges}. */
     boolean isPlanning() {
         return nextPlan != null;
     }
 
-    /**
-     * Returns whether the shards' shares should follow the present topology: no replica is about to move, and either none
-     * moves or a planned one waits for the chunk moves that the new shares cause.
-     */
+    /** Returns whether the latest plan is of the present topology, and no further replica or leader is about to move. */
     boolean isSettled() {
-        Topology topology = context.state().getTopology();
         return finishedPlan != null
-                && finishedPlan.getInputs().topologyVersion() == topology.getVersion()
+                && finishedPlan.getInputs().topologyVersion()
+                        == context.state().getTopology().getVersion()
                 && finishedPlan.getChanges().isEmpty()
-                && (listChangingShards().findAny().isEmpty()
-                        || topology.getShardsList().stream().anyMatch(ShardInfo::hasPlannedMove));
+                && !finishedPlan.hasDeferredChange()
+                && !(finishedPlan.hasLackedRoom() && context.getNowMs() < roomExpectedUntilMs);
     }
 
     List<String> describePendingWork() {
         ReplicaPlan plan = advancePlan();
         List<ShardInfo> changes = plan == null || isWithheld(plan) ? List.of() : plan.getChanges();
         List<String> work = new ArrayList<>();
-        long shardCount = Stream.concat(listChangingShards(), changes.stream())
+        long shardCount = Stream.concat(
+                        listChangingShards().filter(shard -> !shard.getChangePaused()), changes.stream())
                 .map(ShardInfo::getId)
                 .distinct()
                 .count();
         if (shardCount > 0) {
             work.add(shardCount + (shardCount == 1 ? " shard is moving" : " shards are moving")
                     + " a replica or a leader");
+        }
+        long pausedCount =
+                listChangingShards().filter(ShardInfo::getChangePaused).count();
+        if (pausedCount > 0) {
+            work.add(pausedCount + (pausedCount == 1 ? " replica move is" : " replica moves are") + " paused");
         }
         if (!planDiskSizes().isEmpty()) {
             work.add("the sizes of the disks have changed");
@@ -132,6 +144,10 @@ final class ReplicaRepair {
         nextPlan = plan.isFinished() ? null : plan;
         if (plan.isFinished()) {
             finishedPlan = plan;
+            if (listChangingShards().anyMatch(ShardInfo::getRebalancing)) {
+                roomExpectedUntilMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
+            }
+            aboutToMove = plan.getChanges().stream().anyMatch(Topologies::isChangingReplicas);
             expiryMs = plan.hasLackedRoom() ? context.getNowMs() + BLOCKED_PLAN_LIFETIME_MS : Long.MAX_VALUE;
         }
         return finishedPlan;

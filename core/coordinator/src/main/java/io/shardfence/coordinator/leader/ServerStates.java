@@ -10,7 +10,7 @@ import java.util.Set;
  * The servers by what placement may do with them. A server that has only just fallen silent is in no set.
  *
  * @param available may receive replicas and leadership
- * @param lost are silent, and their replicas are rebuilt even under a hold
+ * @param lost are silent or have a damaged store, and their replicas are rebuilt even under a hold
  * @param leaving still run, and no hold or pause bars their removal
  * @param inMaintenance keep their replicas, but lead no shard
  */
@@ -31,23 +31,30 @@ record ServerStates(Set<Integer> available, Set<Integer> lost, Set<Integer> leav
         return node.hasMaintenanceEndTimeUs() && node.getMaintenanceEndTimeUs() > context.getNowUs();
     }
 
+    private static boolean isLost(LeaderContext context, NodeInfo server) {
+        if (context.liveness().getRecentHeartbeat(server.getId()).getStoreDamaged()) {
+            return true;
+        }
+        long silentMs = context.liveness().getSilentMs(server.getId());
+        return server.getLeaving()
+                ? silentMs >= LEAVING_SILENCE_TIMEOUT_MS
+                : silentMs >= context.state().getSettings().getRepairTimeoutMs() && !isInMaintenance(context, server);
+    }
+
     boolean needsReplacement(int server) {
         return lost.contains(server) || leaving.contains(server);
     }
 
     private void addServer(LeaderContext context, NodeInfo node) {
         int id = node.getId();
-        long silentMs = context.liveness().getSilentMs(id);
-        if (node.getLeaving()) {
-            if (silentMs >= LEAVING_SILENCE_TIMEOUT_MS) {
-                lost.add(id);
-            } else if (context.state().nodes.canContinueRemoval(node)) {
+        if (isLost(context, node)) {
+            lost.add(id);
+        } else if (node.getLeaving()) {
+            if (context.state().nodes.canContinueRemoval(node)) {
                 leaving.add(id);
             }
         } else if (isInMaintenance(context, node)) {
             inMaintenance.add(id);
-        } else if (silentMs >= context.state().getSettings().getRepairTimeoutMs()) {
-            lost.add(id);
         } else if (context.liveness().isAlive(id)) {
             available.add(id);
         }

@@ -24,6 +24,7 @@ final class ShardLoads {
     private final GrowthMonitor growth;
     private double[] weights = {};
     private long weightsVersion = -1;
+    private boolean awaitsWeights;
     private long meanBytes;
     private @Nullable DiskSpace diskSpace;
 
@@ -42,13 +43,19 @@ final class ShardLoads {
         growth = new GrowthMonitor(context);
     }
 
-    /** While replicas move, the weights stay as they are, because those of a passing placement would move chunks twice. */
-    void updateWeights(boolean areReplicasSettled) {
+    /** While replicas are about to move, the weights stay as they are, because those of a passing placement would move chunks twice. */
+    void updateWeights(ReplicaRepair replicas) {
         Topology topology = context.state().getTopology();
-        if (weightsVersion < 0 || (areReplicasSettled && weightsVersion != topology.getVersion())) {
+        if (weightsVersion < 0 || (replicas.isSettled() && weightsVersion != topology.getVersion())) {
             weights = ShardWeights.computeWeights(topology, Topologies::getPlannedReplicas);
             weightsVersion = topology.getVersion();
         }
+        awaitsWeights = replicas.isAboutToMove();
+    }
+
+    /** Returns whether the weights are about to change, so that a chunk moved now might have to move again. */
+    boolean awaitsWeights() {
+        return awaitsWeights;
     }
 
     void onTick() {

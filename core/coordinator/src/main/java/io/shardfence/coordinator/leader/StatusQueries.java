@@ -75,7 +75,7 @@ record StatusQueries(
                 .filter(shard -> !shard.isAvailable() || state.restores.isUnfinished())
                 .count();
         List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
-                .filter(group -> !group.isAvailable() || group.hasUnusableMember())
+                .filter(group -> !group.isAvailable() || (group.hasUnusableMember() && !health.isRetired(group)))
                 .toList();
         StatusReply.Builder status = describeBriefStatus();
         boolean hasPendingWork = balancerQueries.describeBalancer(status);

@@ -10,7 +10,7 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
 import java.util.Optional;
 
-/** Activates formed shards, starts, cancels and completes replica moves, and removes the nodes that have left. */
+/** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
 final class TopologyDriver {
     private static final long MIN_INTERVAL_MS = 100;
     /** Every server receives every version, so a large cluster changes its topology less often. */
@@ -19,13 +19,15 @@ final class TopologyDriver {
     private final LeaderContext context;
     private final Proposer proposer;
     private final ReplicaRepair repair;
+    private final OperationRates rates;
     private long nextRunMs = Long.MIN_VALUE;
     private boolean proposed;
 
-    TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair) {
+    TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair, OperationRates rates) {
         this.context = context;
         this.proposer = proposer;
         this.repair = repair;
+        this.rates = rates;
     }
 
     void onTick() {
@@ -39,10 +41,11 @@ final class TopologyDriver {
                         (long) topology.getNodesCount() * topology.getShardsCount() / SHARD_RECORDS_SENT_PER_MS);
         UpdateTopology.Builder update = UpdateTopology.newBuilder().setExpectedVersion(topology.getVersion());
         ServerStates servers = ServerStates.classifyServers(context, topology);
-        ReplicaMoveCanceller canceller = new ReplicaMoveCanceller(context, servers);
+        ReplicaMoveSupervisor supervisor = new ReplicaMoveSupervisor(context, servers);
         topology.getShardsList()
                 .forEach(shard -> completeChange(shard)
-                        .or(() -> canceller.cancelMove(shard))
+                        .or(() -> supervisor.reviseMove(shard))
+                        .or(() -> rates.updateLeaderWeight(shard))
                         .ifPresent(update::addShards));
         topology.getNodesList().stream()
                 .filter(node -> hasLeft(topology, node, servers))
@@ -82,6 +85,7 @@ final class TopologyDriver {
                         >= context.state().membership.getPlacementVersion(id)) {
             return Optional.of(shard.toBuilder()
                     .clearRebalancing()
+                    .clearChangePaused()
                     .clearReplicas()
                     .addAllReplicas(shard.getTargetReplicasList())
                     .build());

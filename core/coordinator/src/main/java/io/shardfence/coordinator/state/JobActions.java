@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobRecord;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ReshardCommand;
@@ -105,6 +106,10 @@ final class JobActions {
         boolean endsJob = context.rules.endsJobOnAbort(context.timeUs - context.termStartTimeUs);
         Outcome.Builder outcome =
                 Outcomes.createOk().setMovesAborted(active != null && endsJob ? endAsAborted(active) : 0);
+        NodeInfo keptNode = job.hasNode() ? state.membership.findNode(job.getNode()) : null;
+        if (keptNode != null && !keptNode.getLeaving()) {
+            outcome.setNodeId(keptNode.getId());
+        }
         if (job.hasShard()) {
             outcome.setMovesCommitted(job.getProgress().getChunksDone());
         }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The disjoint chunk ranges that committed reshards have tied to sets of shards. */
@@ -51,8 +52,19 @@ public final class PlacementRules {
     }
 
     public List<PlacementRule> describeRules() {
-        return rulesByStart.values().stream()
-                .map(rule -> PlacementRule.newBuilder()
+        return describeRules(rulesByStart.values().stream());
+    }
+
+    /** Describes the rules that restrict where a drain of {@code shard} puts chunks, each without that shard. */
+    public List<PlacementRule> describeDrainRules(ChunkMap map, int shard) {
+        return describeRules(rulesByStart.values().stream()
+                .map(rule -> omitShard(rule, shard))
+                .filter(rule -> !rule.shards().isEmpty()
+                        && map.ownsAnyChunk(shard, ChunkSpace.createRange(rule.start(), rule.end()))));
+    }
+
+    private List<PlacementRule> describeRules(Stream<Rule> rules) {
+        return rules.map(rule -> PlacementRule.newBuilder()
                         .setId(rule.id())
                         .setStart(space.getFirstPosition(rule.start()))
                         .setEnd(space.getLastPosition(rule.end() - 1))
@@ -77,13 +89,15 @@ public final class PlacementRules {
     }
 
     void removeShard(int retired) {
-        for (Rule rule : removeAll()) {
-            putRule(new Rule(
-                    rule.id(),
-                    rule.start(),
-                    rule.end(),
-                    rule.shards().stream().filter(shard -> shard != retired).toList()));
-        }
+        removeAll().forEach(rule -> putRule(omitShard(rule, retired)));
+    }
+
+    private static Rule omitShard(Rule rule, int omitted) {
+        return new Rule(
+                rule.id(),
+                rule.start(),
+                rule.end(),
+                rule.shards().stream().filter(shard -> shard != omitted).toList());
     }
 
     private List<Rule> removeAll() {

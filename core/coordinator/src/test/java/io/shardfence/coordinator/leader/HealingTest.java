@@ -8,7 +8,10 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.NodePlanReply;
+import io.shardfence.protocol.wire.PlacementRule;
 import io.shardfence.protocol.wire.Settings;
 import java.util.List;
 import java.util.Random;
@@ -99,6 +102,29 @@ class HealingTest {
         cluster.waitUntilBalanced();
 
         assertThat(IntStream.range(0, 40).map(cluster.getView()::getOwner)).containsOnly(0);
+    }
+
+    @Test
+    void dryRunOfADrainNamesItsRuleAndTheRetiredShardIsNoProblem() {
+        CoordinatorCluster cluster = new CoordinatorCluster(20, 20, 20);
+        cluster.runSuccessfully(Commands.createReshard("pin", "0%..75%", 1, 2));
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        Command drain = Commands.createDrain("drain", 2);
+
+        PlacementRule rule = cluster.runRequest(AdminRequest.newBuilder().setPlan(drain))
+                .getPlan()
+                .getRules(0);
+        cluster.runSuccessfully(drain);
+        cluster.waitUntilCommitted("drain");
+
+        assertThat(rule.getId()).isEqualTo("pin");
+        assertThat(rule.getShardsList()).containsExactly(1);
+        cluster.shards.deadServers.add(4);
+        cluster.scheduler.runFor(5_000);
+        assertThat(cluster.getStatus().getProblemsList())
+                .extracting(GroupProblem::getGroup)
+                .containsExactly("shard 0", "shard 1");
     }
 
     /** Each shard's report is up to a second old, and each chunk's size is an estimate with an error of 6%. */

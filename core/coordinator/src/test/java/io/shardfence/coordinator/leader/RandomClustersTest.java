@@ -3,6 +3,7 @@ package io.shardfence.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.FullClusters;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -10,12 +11,14 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,21 +30,101 @@ class RandomClustersTest {
     private static final int FIRST_SERVER = 4;
     private static final long QUIET_MS = 12_000;
     private static final long TIMEOUT_MS = 120_000;
+    private static final double MAX_MOVE_RATIO = 1.1;
+
+    /** With overlapping events and very unequal disks, some replicas are copied before their shards shrink. */
+    private static final double MAX_MIXED_MOVE_RATIO = 1.5;
+
+    /** The bytes that moves wrote to servers, and the least that leads from the same initial to the same final placements. */
+    private long movedBytes;
+
+    private long requiredBytes;
 
     @Test
     void everyClusterSettlesWithoutAFullDiskOrAViolatedConstraint() {
+        runSeeds(this::runCluster, MAX_MIXED_MOVE_RATIO);
+    }
+
+    @Test
+    void everyFullClusterRepairsADeadServerAndUsesItAgainWhenItReturns() {
+        runSeeds(this::runRepair, MAX_MOVE_RATIO);
+    }
+
+    private void runSeeds(Consumer<Random> scenario, double maxMoveRatio) {
         List<String> failures = new ArrayList<>();
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             try {
-                runCluster(new Random(seed * 0x9E3779B97F4A7C15L));
+                scenario.accept(new Random(seed * 0x9E3779B97F4A7C15L));
             } catch (AssertionError e) {
                 failures.add("seed " + seed + ": " + e.getMessage());
             }
         }
+        System.out.println("OUT ratio " + (double) movedBytes / (double) requiredBytes);
+        failures.forEach(f -> System.out.println("OUT " + f.replace('\n', ' ')));
         assertThat(failures).isEmpty();
+        assertThat((double) movedBytes / (double) requiredBytes).isBetween(1.0, maxMoveRatio);
     }
 
-    private static void runCluster(Random random) {
+    /** The survivors are 70 to 85% full on average. */
+    private void runRepair(Random random) {
+        int serverCount = random.nextInt(6, 17);
+        int zoneCount = serverCount % 3 == 0 ? 3 : 1;
+        double fullness = random.nextDouble(0.7, 0.85) * (serverCount - 1) / serverCount;
+        CoordinatorCluster cluster =
+                FullClusters.createCluster(serverCount, serverCount * random.nextInt(1, 3), zoneCount, fullness);
+        cluster.shards.rebuildDurationMs = random.nextLong(5_000);
+        int deadServer = FIRST_SERVER + random.nextInt(serverCount);
+
+        Sample before = Sample.takeSample(cluster);
+        cluster.shards.deadServers.add(deadServer);
+        waitUntilSettled(cluster, before);
+
+        assertThat(cluster.countReplicas(deadServer))
+                .as(
+                        "the replicas on the dead one of %d servers at %.2f: %s",
+                        serverCount, fullness, cluster.getStatus().getPendingReplicaWorkList())
+                .isZero();
+
+        before = Sample.takeSample(cluster);
+        cluster.shards.deadServers.clear();
+        waitUntilSettled(cluster, before);
+        assertThat(cluster.countReplicas(deadServer)).isPositive();
+    }
+
+    private void countMovedBytes(CoordinatorCluster cluster, Sample before) {
+        Sample after = Sample.takeSample(cluster);
+        if (cluster.getView().findJob("pin") != null) {
+            // A reshard moves what the operator chose, however the shards' sizes change.
+            return;
+        }
+        movedBytes += after.writtenBytes() - before.writtenBytes();
+
+        for (ShardInfo shard : after.topology().getShardsList()) {
+            long initialBytes = before.shardBytes().get(shard.getId());
+            long finalBytes = after.shardBytes().get(shard.getId());
+            for (int server : shard.getReplicasList()) {
+                boolean isNew = !before.topology()
+                        .getShards(shard.getId())
+                        .getReplicasList()
+                        .contains(server);
+                requiredBytes += isNew ? finalBytes : Math.max(0, finalBytes - initialBytes);
+            }
+        }
+    }
+
+    private record Sample(Topology topology, List<Long> shardBytes, long writtenBytes) {
+        static Sample takeSample(CoordinatorCluster cluster) {
+            Topology topology = cluster.getView().getTopology();
+            return new Sample(
+                    topology,
+                    IntStream.range(0, topology.getShardsCount())
+                            .mapToObj(cluster.shards::getRowBytes)
+                            .toList(),
+                    3 * cluster.getStatus().getBytesMoved() + cluster.shards.getRebuiltBytes());
+        }
+    }
+
+    private void runCluster(Random random) {
         int serverCount = random.nextInt(4, 11);
         int[] chunkCounts = IntStream.range(0, random.nextInt(2, 13))
                 .map(shard -> shard > 0 && random.nextInt(4) == 0 ? 0 : random.nextInt(20, 80))
@@ -60,6 +143,7 @@ class RandomClustersTest {
                     chunk, random.nextLong(8 << 20, random.nextInt(20) == 0 ? 64 << 20 : 16 << 20));
         }
         cluster.scheduler.runFor(2_000);
+        Sample before = Sample.takeSample(cluster);
         long meanBytes = IntStream.range(0, serverCount)
                         .mapToLong(index -> cluster.shards.getStoredBytes(FIRST_SERVER + index))
                         .sum()
@@ -73,11 +157,12 @@ class RandomClustersTest {
         cluster.runSuccessfully(
                 Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(1_000)));
         cluster.releaseInitialHold();
+
         if (random.nextInt(3) == 0) {
             cluster.runCommand(Commands.createReshard("pin", "10%..30%", 0, chunkCounts.length - 1));
         }
-        waitUntilSettled(cluster);
-
+        waitUntilSettled(cluster, before);
+        before = Sample.takeSample(cluster);
         if (random.nextBoolean()) {
             cluster.shards.deadServers.add(FIRST_SERVER + random.nextInt(serverCount));
         }
@@ -90,11 +175,12 @@ class RandomClustersTest {
                                     .setZone("zone-0"))));
         }
         cluster.stepDown();
-        waitUntilSettled(cluster);
+
+        waitUntilSettled(cluster, before);
     }
 
     /** The cluster must stop changing, and then be balanced or name what blocks it. */
-    private static void waitUntilSettled(CoordinatorCluster cluster) {
+    private void waitUntilSettled(CoordinatorCluster cluster, Sample before) {
         long deadlineMs = cluster.scheduler.getNowMs() + TIMEOUT_MS;
         long version = -1;
         for (long changedMs = cluster.scheduler.getNowMs(); cluster.scheduler.getNowMs() - changedMs < QUIET_MS; ) {
@@ -109,6 +195,7 @@ class RandomClustersTest {
                             .as("the bytes on server %d", server)
                             .isLessThan(diskBytes));
         }
+        countMovedBytes(cluster, before);
         StatusReply status = cluster.getStatus();
         List<String> work = Stream.concat(
                         status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())

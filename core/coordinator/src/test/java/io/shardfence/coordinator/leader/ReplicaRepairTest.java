@@ -13,9 +13,11 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.ShardInfo;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +34,24 @@ class ReplicaRepairTest {
         cluster.shards.deadServers.add(FIRST_SERVER);
 
         waitUntilRepaired(cluster);
+    }
+
+    @Test
+    void shardsSpreadOverZonesAgainAlthoughNoServerHasRoomForAReplica() {
+        CoordinatorCluster cluster = createCluster(30, 30, 3, 0.7);
+        long diskBytes = cluster.shards.diskBytesByServer.get(FIRST_SERVER);
+        // Only the other zones have room for the dead server's replicas.
+        IntStream.range(0, 10)
+                .forEach(index -> cluster.shards.otherBytesByServer.put(FIRST_SERVER + 3 * index, diskBytes / 20));
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        cluster.shards.deadServers.add(FIRST_SERVER);
+        waitUntilRepaired(cluster);
+        assertThat(cluster.getStatus().getPlacementWarningsList()).isNotEmpty();
+
+        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.waitUntilBalanced();
+
+        assertThat(cluster.getStatus().getPlacementWarningsList()).isEmpty();
     }
 
     @Test
@@ -99,7 +119,7 @@ class ReplicaRepairTest {
     }
 
     @Test
-    void holdCancelsAndWithholdsOptionalMovesUnlessItIsShort() {
+    void holdWithholdsOptionalMovesAndPausesThoseWithProgress() {
         CoordinatorCluster cluster = createCluster(3, 4, 1, 0.3);
         cluster.shards.rebuildDurationMs = 30_000;
         cluster.runSuccessfully(Commands.createNodeChange(
@@ -107,16 +127,25 @@ class ReplicaRepairTest {
         cluster.waitUntil(() -> cluster.countReplicas(7) == 3);
 
         cluster.runSuccessfully(Commands.createStop("stop"));
-        cluster.scheduler.runFor(2_000);
-        assertThat(cluster.countReplicas(7)).isEqualTo(3);
+
         cluster.scheduler.runFor(40_000);
 
         assertThat(cluster.countReplicas(7)).isZero();
         assertThat(cluster.getStatus().getPendingReplicaWorkList())
                 .containsExactly("optional moves of replicas or leaders wait for the release of every hold");
         cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.scheduler.runFor(20_000);
+        long expectedBytes = cluster.shards.getRebuiltBytes();
+        cluster.runSuccessfully(Commands.createStop("second-stop"));
+        cluster.scheduler.runFor(40_000);
+        assertThat(cluster.getView().getTopology().getShardsList())
+                .filteredOn(ShardInfo::getChangePaused)
+                .hasSize(3);
+
+        cluster.runSuccessfully(Commands.createStart("second-start"));
         cluster.waitUntilBalanced();
         assertThat(cluster.countReplicas(7)).isEqualTo(3);
+        assertThat(cluster.shards.getRebuiltBytes()).isEqualTo(expectedBytes);
     }
 
     @ParameterizedTest
@@ -131,6 +160,10 @@ class ReplicaRepairTest {
         assertThat(cluster.getStatus().getPendingReplicaWorkList()).isNotEmpty();
 
         cluster.shards.deadServers.clear();
+        cluster.shards.laggingServers.add(FIRST_SERVER);
+        cluster.scheduler.runFor(2_000);
+        assertThat(cluster.getStatus().getPendingReplicaWorkList()).noneMatch(text -> text.startsWith("optional"));
+        cluster.shards.laggingServers.clear();
         cluster.scheduler.runFor(5_000);
 
         assertThat(listPlacements(cluster)).isEqualTo(expected);

@@ -1,0 +1,28 @@
+package io.shardfence.coordinator.leader;
+
+import static io.shardfence.coordinator.fixture.FullClusters.FIRST_SERVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.FullClusters;
+import io.shardfence.fakes.Commands;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LargeClusterTest {
+    private static final int SERVER_COUNT = 999;
+
+    @Test
+    void stopIsAnsweredBetweenTheStepsOfAPlanForALostZone() {
+        CoordinatorCluster cluster = FullClusters.createCluster(SERVER_COUNT, SERVER_COUNT, 3, 0.76);
+        IntStream.range(0, SERVER_COUNT / 3).forEach(index -> cluster.shards.deadServers.add(FIRST_SERVER + 3 * index));
+        cluster.scheduler.runFor(FullClusters.REPAIR_TIMEOUT_MS + 2_500);
+        assertThat(cluster.getStatus().getPendingReplicaWorkList())
+                .contains("the placement of replicas is being planned");
+
+        cluster.runSuccessfully(Commands.createStop("stop"));
+
+        assertThat(cluster.getStatus().getPendingReplicaWorkList())
+                .contains("the placement of replicas is being planned");
+    }
+}
