@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRepair {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
 
-    /** Room on the disks is no part of the inputs, so a plan that lacked it is made again after this time. */
+    /** Room and the state of new replicas are no part of the inputs, so a plan that either held up is made again after this time. */
     private static final long BLOCKED_PLAN_LIFETIME_MS = 2_000;
 
     private static final int MAX_DESCRIPTION_COUNT = 10;
@@ -148,7 +148,9 @@ final class ReplicaRepair {
                 roomExpectedUntilMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
             }
             aboutToMove = plan.getChanges().stream().anyMatch(Topologies::isChangingReplicas);
-            expiryMs = plan.hasLackedRoom() ? context.getNowMs() + BLOCKED_PLAN_LIFETIME_MS : Long.MAX_VALUE;
+            expiryMs = plan.hasLackedRoom() || plan.hasDeferredChange()
+                    ? context.getNowMs() + BLOCKED_PLAN_LIFETIME_MS
+                    : Long.MAX_VALUE;
         }
         return finishedPlan;
     }

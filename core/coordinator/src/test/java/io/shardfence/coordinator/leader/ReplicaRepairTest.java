@@ -37,6 +37,22 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void repairsDoNotQueueBehindAServerThatOnlySends() {
+        CoordinatorCluster cluster = createCluster(4, 12, 1, 0.3);
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(8, NodeRole.NODE_ROLE_SERVER))));
+        cluster.shards.rebuildDurationMs = Integer.MAX_VALUE;
+        cluster.shards.unreachableServers.add(8);
+
+        cluster.shards.deadServers.add(FIRST_SERVER);
+        cluster.scheduler.runFor(LONG_OUTAGE_MS);
+
+        assertThat(cluster.getView().getTopology().getShardsList())
+                .noneMatch(shard -> shard.getTargetReplicasList().contains(FIRST_SERVER));
+    }
+
+    @Test
     void shardsSpreadOverZonesAgainAlthoughNoServerHasRoomForAReplica() {
         CoordinatorCluster cluster = createCluster(30, 30, 3, 0.7);
         long diskBytes = cluster.shards.diskBytesByServer.get(FIRST_SERVER);
