@@ -19,12 +19,13 @@ final class Balancer {
     private static final int SERVER_QUEUE_GROWTH_FACTOR = 4;
 
     private static final int MAX_RUN_COUNT = 65_536;
-    /** Small moves between one pair of shards share their directives, reports and log entries. */
-    private static final int MAX_BURST_MOVE_COUNT = 16;
+    /** Small moves between one pair of shards share their directives, reports and log entries. Eight bursts fill the
+     * default slots. */
+    private static final int MAX_BURST_MOVE_COUNT = 31;
 
     private static final long MAX_BURST_BYTES = 4 << 20;
     /** Between ticks the balancer waits for this fraction of the slots, so that bursts do not shrink to single moves. */
-    private static final int MIN_FREE_SLOT_DIVISOR = 16;
+    private static final int MIN_FREE_SLOT_DIVISOR = 8;
 
     private final LeaderContext context;
     private final MoveOpener opener;
