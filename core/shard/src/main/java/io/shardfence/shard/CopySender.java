@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.env.TokenBucket;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.CopyBatch;
@@ -24,6 +25,8 @@ final class CopySender {
     private static final long REFUSAL_BACKOFF_MS = 10;
     private static final long ABSENT_MEMBER_BACKOFF_MS = 100;
     private static final long DISK_FULL_BACKOFF_MS = 1_000;
+    /** Above the interval of the ticks on which a throttled copy resumes. */
+    private static final long MAX_THROTTLE_CREDIT_US = 50_000;
     /** A copy that has caught up collects changes for this long, instead of doubling the entries of every write. */
     private static final long TAIL_INTERVAL_MS = 50;
     /** The backlog with which a copy may be frozen, in pages. */
@@ -39,7 +42,7 @@ final class CopySender {
     private final CopySource source;
     private final Runnable onReportChange;
     private final CopyRequests requests;
-    private final Throttle throttle = new Throttle();
+    private final TokenBucket throttle;
     private final WriteCredit writeCredit;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
     private CopyCursor cursor = CopyCursor.getDefaultInstance();
@@ -81,6 +84,7 @@ final class CopySender {
 
     CopySender(ServerContext server, ShardState state, Copy copy, Runnable onReportChange) {
         this.server = server;
+        this.throttle = new TokenBucket(server.env().scheduler(), MAX_THROTTLE_CREDIT_US);
         this.copy = copy;
         this.source =
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
@@ -315,7 +319,9 @@ final class CopySender {
     }
 
     private boolean isThrottleOpen() {
-        return throttle.isOpen(copy.getDirective().getBytesPerSecond(), server.getNowMs());
+        long bytesPerSecond = copy.getDirective().getBytesPerSecond();
+        throttle.setRate(bytesPerSecond == 0 ? Double.POSITIVE_INFINITY : (double) bytesPerSecond);
+        return !throttle.isDelaying();
     }
 
     private void buildBatch() {
@@ -388,7 +394,7 @@ final class CopySender {
                 .setRequestId(server.env().random().nextLong());
         Sent sent = requests.sendRequest(
                 server.directory().guessLeader(getRecipient()), request.build(), complete, release);
-        throttle.consumeBytes(sent.getRowByteCount());
+        throttle.charge(sent.getRowByteCount());
     }
 
     private void onAcceptance(Sent sent) {

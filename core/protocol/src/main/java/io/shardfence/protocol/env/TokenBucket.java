@@ -6,19 +6,25 @@ package io.shardfence.protocol.env;
  */
 public final class TokenBucket {
     /** Unused time is credited up to this much, so that a late timer costs no throughput. */
-    private static final long MAX_CREDIT_US = 4_000;
+    private static final long DEFAULT_MAX_CREDIT_US = 4_000;
 
     /** A waiting caller asks again after this long, because the rate may have changed. */
     private static final long MAX_DELAY_US = 50_000;
 
     private final Scheduler clock;
+    private final long maxCreditUs;
     private double bytesPerUs = Double.POSITIVE_INFINITY;
     private long chargedByteCount;
     private double paidByteCount;
     private long paymentTimeUs;
 
     public TokenBucket(Scheduler clock) {
+        this(clock, DEFAULT_MAX_CREDIT_US);
+    }
+
+    public TokenBucket(Scheduler clock, long maxCreditUs) {
         this.clock = clock;
+        this.maxCreditUs = maxCreditUs;
     }
 
     /** {@code bytesPerSecond} may be infinite, which is the initial rate. */
@@ -59,7 +65,7 @@ public final class TokenBucket {
                 ? (double) chargedByteCount
                 : Math.min(
                         paidByteCount + (nowUs - paymentTimeUs) * bytesPerUs,
-                        chargedByteCount + MAX_CREDIT_US * bytesPerUs);
+                        chargedByteCount + maxCreditUs * bytesPerUs);
         paymentTimeUs = nowUs;
     }
 }
