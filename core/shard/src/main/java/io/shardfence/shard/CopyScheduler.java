@@ -33,6 +33,7 @@ final class CopyScheduler {
 
     private final Scheduler scheduler;
     private final Pacer pacer;
+    private final EventLoopShare loopShare;
     private final TreeSet<CopySender> tableQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
     private final TreeSet<CopySender> rowQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
     /** The recipient of each table file in progress. */
@@ -48,8 +49,13 @@ final class CopyScheduler {
     CopyScheduler(Scheduler scheduler, Pacer pacer) {
         this.scheduler = scheduler;
         this.pacer = pacer;
+        this.loopShare = new EventLoopShare(scheduler, pacer::getBudgetUs);
         this.sendTask = new DeferredTask(scheduler, this::sendBatches);
         this.lastCoordinatorContactMs = scheduler.getNowMs();
+    }
+
+    EventLoopShare getLoopShare() {
+        return loopShare;
     }
 
     long getSentByteCount() {
@@ -134,6 +140,11 @@ final class CopyScheduler {
     }
 
     private void sendRows() {
+        long delayMs = loopShare.requestDelayMs();
+        if (delayMs > 0) {
+            scheduler.schedule(delayMs, this::sendRows);
+            return;
+        }
         awaitsGrant = false;
         long startMs = scheduler.getNowMs();
         long limitBytes = inFlightBytes + MAX_BYTES_PER_GRANT;

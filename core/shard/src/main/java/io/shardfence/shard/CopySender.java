@@ -1,8 +1,8 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.env.TokenBucket;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;

@@ -95,6 +95,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void apply(long index, long term, ByteString command, @Nullable Object context) {
+        long startUs = server.env().scheduler().getNowUs();
         Proposals.Proposal proposal = proposals.takeProposal(context);
         EntryPreparation prepared = Objects.requireNonNull(preparation);
         preparation = null;
@@ -125,6 +126,17 @@ final class ShardReplica implements StateMachine {
             actOnAppliedState();
         } else if (replica.isLeader() && entry.getCopy().hasPrepare()) {
             reporter.requestReport();
+        }
+        recordLoopTime(entry, startUs);
+    }
+
+    /** Catching up is not charged, because it must keep pace with users' writes. */
+    private void recordLoopTime(ShardEntry entry, long startUs) {
+        if (entry.hasWrites()) {
+            server.copyScheduler().getLoopShare().recordUserWrite(startUs);
+        } else if (entry.hasDirective()
+                || (entry.hasCopy() && !entry.getCopy().getBatch().getFrom().getScanComplete())) {
+            server.copyScheduler().getLoopShare().recordMoveWork(startUs);
         }
     }
 

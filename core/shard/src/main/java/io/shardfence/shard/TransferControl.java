@@ -67,6 +67,9 @@ final class TransferControl {
                 || pacer.getBucket(Direction.INBOUND).isDelaying()) {
             return TransferResource.TRANSFER_RESOURCE_SERVER_RATE;
         }
+        if (server.copyScheduler().getLoopShare().takeDelayedCopies()) {
+            return TransferResource.TRANSFER_RESOURCE_PROCESSOR;
+        }
         return pacer.getBucket(Direction.LOCAL).isDelaying()
                 ? TransferResource.TRANSFER_RESOURCE_DISK
                 : TransferResource.TRANSFER_RESOURCE_NONE;
