@@ -50,7 +50,7 @@ Three replicas of 2 GiB, then 1.5 GiB of overwrites, half Zipf and half uniform:
 One database ties at the large end and flushes 20 times faster at the small one. The separate layouts' one advantage, dropping a whole replica
 at once, does not help with chunks, which need [range reclamation](space-reclamation.md) anyway.
 
-**The partitioner** gives each 9-byte prefix its own files. Without it a last-level file spans the gap where a new copy goes, so every ingested file lands
+**The partitioner** gives each 9-byte prefix its own files ([now 6 bytes](shared-table-prefix.md)). Without it a last-level file spans the gap where a new copy goes, so every ingested file lands
 above it and is rewritten. It costs three files for each replica in each compaction of level 0, and cannot be switched on later. With RocksDB's trigger of 4 files
 the small case took 4.3 CPU-s (one run, busy machine). Level 0 is now compacted at 10 files, or at the size of 4 memtables. Coordinators, whose keys differ early, have no partitioner.
 

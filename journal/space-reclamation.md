@@ -54,3 +54,71 @@ Unlinks go through RocksDB's delete scheduler, in steps of 4 MiB at 256 MiB/s or
   either. Level 0 then grew until writes stalled. The writer now unlinks such a file directly after the deletion.
 - **A completely full disk stayed full.** A round began with a flush, which failed for ever, so ranges that were already durable were not unlinked. Each retry of a flush now unlinks first.
 - **`DEL` on a nearly full disk freed nothing,** by reasoning: no further writes arrive to push the tombstones down. Such a node merges all levels, a slice at a time, for at most half of the time.
+
+## Second design: no tombstone until the files are gone
+
+The design above is in e40c0ae.
+
+### Problem
+
+- An abort made each replica write about half of what it had staged, and donors compacted rows that they were about to unlink. RocksDB adds the bytes
+  that a range tombstone covers to the size of the tombstone's file. The flush that made a deletion durable, which unlinking waits for, therefore also started compactions of that range.
+- Unlinks ran during moves, and their discards delayed the log's fsync.
+- A compaction drops nothing that any snapshot can see, so one long reader kept the ends of every range. The 1,025th range was forgotten.
+
+### Options
+
+Only the last was built. The others were compared by reading RocksDB's source.
+
+| Option | Why not |
+|---|---|
+| Turn automatic compaction off during moves, and merge level 0 ourselves | It would silence a benchmark of a minute. A real rebalance takes hours, so the work would return as bursts. |
+| A compaction picker of our own | Java's `compactFiles` neither moves a file nor cuts its output at the next level's files. |
+| **Keep the range in the store's record, and have readers skip it** | Chosen. The record was already atomic with the batch, and snapshots already skipped its ranges. |
+
+A point read now checks an immutable copy of the ranges before and after it reads. The second tombstone is gone, since the only one follows the unlinking, and only if rows remain.
+
+For the ends of a range under a long reader:
+
+| Option | Why not |
+|---|---|
+| Give the reader hard links to its files instead of a snapshot | It pins each file that compaction rewrites, which is ten times the overwritten bytes, on a disk that is 80% full. |
+| Move the reader to a newer snapshot, and keep its changed rows aside | Needs a log of old rows on disk. It is the way to also free overwritten rows in other replicas, which remains undone. |
+| **Rewrite the file at the end into 32 pieces, and unlink those within the range** | Chosen. It ignores snapshots, and no tombstone has to travel through the levels. |
+
+### Figures
+
+All are single runs on tmpfs, on 32 cores at a load average of 25 to 60, so only the bytes are results.
+
+Three real servers with 1.6 GiB of rows and 1,000 small writes a second. A reshard is aborted after 1 GiB, and then run to its commit. MiB that each server flushed and compacted:
+
+| In the 30 s after | e40c0ae | Now, three runs |
+|---|---|---|
+| The abort | 825, 707, 852 | 4, 6, 4; 6, 30, 56; 4, 4, 6 |
+| The commit | 7, 7, 8 | 8, 33, 6; 66, 5, 5; 8, 8, 10 |
+
+The third run had the new pacer. The 66 were an ordinary compaction of level 0, and one manual compaction of 26 MiB. Space was back 8 to 10 s after the abort, and 8 s after the commit, where e40c0ae took 12 and 6 s.
+
+`StateStoreBenchmark reclaim` with 2 GiB, when reclamation was limited to 32 MiB/s:
+
+| Deleted | 90% is back after, s | MiB written |
+|---|---|---|
+| One chunk of 64 MiB | 2.8 | 34, where the first design wrote 404 |
+| Eight adjacent chunks | 2.4 | 32 |
+| 4,096 ranges of 32 KiB, alternating with live ones | 13.1, where the first design took 6.8 at 128 MiB/s | 357 |
+| The remaining 1.3 GiB | 7.2 | 0 |
+
+Unlinks wait by `disableFileDeletions`. A low rate in the delete scheduler would not do, because it sleeps out its penalty whatever the rate becomes.
+The effect of the wait, and of the 6 s over which the backlog goes, on write p99 was not measured by itself: the disk was shared.
+
+### What failed, and wrong guesses
+
+- **A donor in `StateStoreBenchmark move` compacts no less than before:** 206 to 235 MiB in 10 s, against 167 to 169. There its chunks go in key order, and what
+  remains is the ordinary compaction of 1.5 MiB/s of overwrites, which goes on during moves. It can still rewrite a chunk that leaves a moment later.
+- **RocksDB's file manager does not count ingested files.** The first version never saw that an aborted copy waited to be unlinked, and so did not free it when the disk filled.
+  The store now adds up the obsolete files and the trash itself.
+- **The merger of small files raced with the split,** by reasoning from one failed run of a test: it could join dead pieces to live ones before they were unlinked. A range is now
+  retired only in a round that found nothing more to split.
+- **A file that was ingested into a deleted range could vanish in a crash,** also in e40c0ae, because the durable record still listed the range. Replay repaired that. Now that a replica
+  reports a copy without a flush, the store flushes the record first.
+- **`lowerThreadPoolCPUPriority` had no effect in a node that runs as root.** Each listener call attaches the thread to the JVM, which sets its priority back.

@@ -21,7 +21,7 @@ public interface KeyValueStore extends StoreReader {
 
     void delete(byte[] key);
 
-    /** Takes constant time for a range of any size. The store reclaims the space by itself, within seconds. */
+    /** Takes constant time for a range of any size. The store reclaims the space by itself, within seconds of the last move. */
     void deleteRange(byte[] start, byte[] end);
 
     /**
