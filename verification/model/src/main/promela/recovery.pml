@@ -22,12 +22,15 @@ byte campaigners = 31;  /* bit set: the nodes that may campaign */
 byte maxRestarts = 1;
 bool changesMembership;
 bool lowersFloor;
+bool revokesVoter;      /* once: two of three voters revoke the incarnation of the third */
+bool shutsDownCleanly;  /* once: node 0 writes a shutdown token, and that disk is copied */
 bool hasRemovedVoter;   /* node 3 has replaced node 0, and answers carry committed positions */
 
 mtype = {
   OneLeaderPerTerm,
   CommittedEntrySurvives,
-  RecoveredReplicaLeads, RecoveryFollowsMembership /* reachability goals */
+  RecoveredReplicaLeads, RecoveryFollowsMembership, /* reachability goals */
+  OldDiskRecoversFromOnePeer, TokenResumesReplica
 };
 mtype = {
   old_disk_votes,             /* no recovery at all */
@@ -37,6 +40,10 @@ mtype = {
   recovery_quorum_too_small,  /* answers intersect the quorums of the known membership only */
   recovery_keeps_membership,  /* recovery ignores a newer membership in the answers */
   reported_commit_ignored,    /* a floor may be below an entry that an answer calls committed */
+  revocation_precedes_entries, /* the proof is issued although the follower lacks an entry */
+  revocation_outlives_return, /* the proof holds although the revoked voter has recovered */
+  token_is_reusable,
+  token_ignores_later_start,  /* a token resumes an incarnation that a peer knows to be obsolete */
   vote_names_no_incarnation   /* a vote for an earlier incarnation of the candidate counts */
 };
 mtype = { follower, candidate, leader };
@@ -45,10 +52,17 @@ mtype = { follower, candidate, leader };
 #define COMPLETE 0
 #define ASKING 1
 #define CATCHING_UP 2
+#define RESUMING 3 /* asking, with a shutdown token and the incarnation that wrote it */
+#define hasEnoughAnswers(n) (replicas[n].phase == COMPLETE || replicas[n].phase == CATCHING_UP)
 
 #define RESPONDED 128 /* In a response, the low bits are the restarts that its sender knew. */
 
-typedef Entry { byte term; byte ancestors; /* bit set of entries, itself included */ byte voters }
+typedef Entry {
+  byte term;
+  byte ancestors;        /* bit set of entries, itself included */
+  byte voters;
+  byte membership        /* the entry that set the voters */
+}
 typedef Replica {
   mtype role;
   byte term;
@@ -59,12 +73,22 @@ typedef Replica {
   byte phase;
   byte answers;          /* bit set: the peers that answered this round of recovery */
   byte bestAnswer;       /* the most up-to-date log among those answers */
+  bool answerHasProof;
   byte reportedCommit;   /* the last entry that an answer to this incarnation called committed */
   byte floor             /* the log that this replica stands in for until its own is as new */
 }
 /* A RequestVote of an incarnation that has ended. */
 typedef Request { byte origin; byte term; byte log }
 
+/* `restarts` are those of the revoked node that the survivors knew, the revocation included. */
+typedef Proof { byte node; byte restarts; byte membership }
+typedef Disk { byte term; bool hasVoted; byte log; byte knownRestarts }
+
+Proof proof;
+byte revocation;            /* its bit among the restarts */
+byte revokedRestarts;
+Disk tokenDisk;
+bool isTokenUsed, isTokenGranted, isTokenDiskRestored;
 Entry entries[ENTRIES];
 Replica replicas[NODES];
 Request oldRequest;
@@ -77,6 +101,7 @@ byte each, subset, known;   /* live within one d_step */
 bool isQuorum;
 
 #define votersOf(n) entries[replicas[n].log].voters
+#define membershipOf(logId) entries[logId].membership
 #define isMajority(set, members) (2 * COUNT((set) & (members)) > COUNT(members))
 #define hasEntry(logId, e) CONTAINS(entries[logId].ancestors, e)
 /* Within one term, a later entry has a higher id. */
@@ -129,6 +154,7 @@ inline appendEntry(n, newVoters) {
   entries[entryCount].term = replicas[n].term;
   entries[entryCount].ancestors = entries[replicas[n].log].ancestors | BIT(entryCount);
   entries[entryCount].voters = newVoters;
+  entries[entryCount].membership = (newVoters == votersOf(n) -> membershipOf(replicas[n].log) : entryCount);
   replicas[n].log = entryCount;
   entryCount++;
   assumeRole(n, leader);
@@ -140,6 +166,7 @@ inline enterPhase(n, newPhase) {
   replicas[n].floor = (newPhase == CATCHING_UP -> replicas[n].floor : 0);
   replicas[n].reportedCommit = (newPhase == CATCHING_UP -> replicas[n].reportedCommit : 0);
   replicas[n].answers = 0;
+  replicas[n].answerHasProof = false;
   replicas[n].bestAnswer = 0
 }
 
@@ -173,7 +200,7 @@ inline Campaign(n) {
 }
 
 #define canGrant(n, requestTerm, requestLog) \
-  (replicas[n].phase != ASKING && isAtLeastAsNew(requestLog, replicas[n].log) \
+  (hasEnoughAnswers(n) && isAtLeastAsNew(requestLog, replicas[n].log) \
    && (reachesFloor(n, requestLog) || HAS_RACE(votes_below_floor)) \
    && (requestTerm > replicas[n].term || (requestTerm == replicas[n].term && !replicas[n].hasVoted)))
 inline Vote(n, c, requestTerm, isCounted) {
@@ -215,7 +242,7 @@ inline Append(n, e) {
   replicas[n].log = (hasEntry(replicas[n].log, e) -> replicas[n].log : e);
   FOR_EACH(each, NODES) {
     if
-    :: (replicas[n].phase != ASKING && replicas[each].role == leader && !isIdleLeader(each)
+    :: (hasEnoughAnswers(n) && replicas[each].role == leader && !isIdleLeader(each)
         && replicas[each].log == e) -> respond(n, each)
     :: else
     fi
@@ -294,13 +321,27 @@ inline reportCommit(responder, n) {
 /*
  * A peer answers even while it recovers, with its own log or, for an empty disk, with its floor.
  * It records the incarnation first. A replica that is catching up asks again, for a lower floor.
+ * A peer that knows a later incarnation makes the replica draw a new one, which is a Restart here.
  */
+#define knownRestartsOf(n, observer) (replicas[observer].knownRestarts & restartsOf[n])
+#define knowsLaterIncarnation(peer, n) ((knownRestartsOf(n, peer) & ~replicas[n].knownRestarts) != 0)
+#define isSurvivor(n) (n != proof.node && CONTAINS(entries[proof.membership].voters, n))
 #define canAnswer(peer, n) \
   (peer != n && !CONTAINS(replicas[n].answers, peer) \
-   && (replicas[n].phase == ASKING || (replicas[n].phase == CATCHING_UP && lowersFloor)))
+   && (replicas[peer].phase != RESUMING || isTokenGranted) \
+   && (!knowsLaterIncarnation(peer, n) || HAS_RACE(token_ignores_later_start)) \
+   && (!hasEnoughAnswers(n) || (replicas[n].phase == CATCHING_UP && lowersFloor)))
 inline Answer(responder, n, reportedLog) {
   printf("STEP Answer node=%d to=%d term=%d last_entry=%d\n", responder, n, replicas[responder].term, reportedLog);
-  replicas[responder].knownRestarts = replicas[responder].knownRestarts | restartsOf[n];
+  replicas[responder].knownRestarts = replicas[responder].knownRestarts | knownRestartsOf(n, n);
+  /* A survivor that knows the revocation may hold the proof: from its disk, the leader or an answer. */
+  replicas[n].answerHasProof = replicas[n].answerHasProof ||
+      (proof.restarts != 0 && isSurvivor(responder) && (replicas[responder].knownRestarts & revocation) != 0);
+  /* A peer that has restarted since its answer may have forgotten this incarnation. */
+  known = replicas[responder].knownRestarts & ~replicas[n].knownRestarts;
+  FOR_EACH(each, NODES) {
+    replicas[n].answers = replicas[n].answers & ~((known & restartsOf[each]) != 0 -> BIT(each) : 0)
+  }
   replicas[n].knownRestarts = replicas[n].knownRestarts | replicas[responder].knownRestarts;
   replicas[n].answers = replicas[n].answers | BIT(responder);
   replicas[n].bestAnswer = newerLog(replicas[n].bestAnswer, reportedLog);
@@ -315,19 +356,103 @@ inline Answer(responder, n, reportedLog) {
 #define bestLog(n) newerLog(replicas[n].log, replicas[n].bestAnswer)
 #define recoveryVoters(n) \
   (HAS_RACE(recovery_keeps_membership) -> votersOf(n) : entries[bestLog(n)].voters)
+#define hasProofInForce(n) \
+  (replicas[n].answerHasProof && isSurvivor(n) \
+   && (knownRestartsOf(proof.node, n) == proof.restarts || HAS_RACE(revocation_outlives_return)) \
+   && membershipOf(bestLog(n)) == proof.membership)
 #define canAcceptFloor(n) \
-  (replicas[n].answers != 0 && reachesReportedCommit(n, bestLog(n)) \
-   && (isMajority(replicas[n].answers, recoveryVoters(n)) \
+  (replicas[n].answers != 0 && replicas[n].phase != RESUMING && reachesReportedCommit(n, bestLog(n)) \
+   && (isMajority(replicas[n].answers, recoveryVoters(n)) || hasProofInForce(n) \
        || (HAS_RACE(recovery_quorum_too_small) && !isMajority(~replicas[n].answers, recoveryVoters(n)))))
 inline AcceptFloor(n) {
   printf("STEP AcceptFloor node=%d term=%d last_entry=%d\n", n, replicas[n].term, bestLog(n));
   markGoal(RecoveryFollowsMembership, recoveryVoters(n) != votersOf(n));
+  markGoal(OldDiskRecoversFromOnePeer, COUNT(replicas[n].answers) == 1 && !hasEntry(replicas[n].log, committedEntry));
   /* An earlier incarnation may have voted in this term. */
   replicas[n].hasVoted =
       replicas[n].hasVoted || (replicas[n].phase == ASKING && !HAS_RACE(votes_in_recovered_term));
   replicas[n].floor = bestLog(n);
   enterPhase(n, CATCHING_UP);
   completeRecoveryAtFloor(n)
+}
+
+/* ---- Restarts beside a dead voter ---- */
+
+/*
+ * A revocation is a restart of which its target knows nothing, whether that is dead or not. If the
+ * revoker does not know the target's incarnation, that one is taken to compare higher.
+ */
+#define canRevoke(n, target) (revokesVoter && revocation == 0 && n != target && replicas[n].role == follower)
+inline Revoke(n, target) {
+  printf("STEP Revoke node=%d target=%d\n", n, target);
+  revocation = BIT(6);
+  proof.node = target;
+  replicas[target].knownRestarts = replicas[target].knownRestarts |
+      ((knownRestartsOf(target, target) & ~replicas[n].knownRestarts) == 0 -> 0 : revocation);
+  restartsOf[target] = restartsOf[target] | revocation;
+  replicas[n].knownRestarts = replicas[n].knownRestarts | revocation;
+  revokedRestarts = knownRestartsOf(target, n)
+}
+
+#define canIssueProof(n, peer) \
+  (revocation != 0 && proof.restarts == 0 && isIdleLeader(n) && COUNT(votersOf(n)) == 3 \
+   && votersOf(n) == (BIT(n) | BIT(peer) | BIT(proof.node)) \
+   && replicas[peer].term == replicas[n].term && hasEnoughAnswers(peer) \
+   && knownRestartsOf(proof.node, peer) == revokedRestarts \
+   && (knownRestartsOf(proof.node, n) & ~revokedRestarts) == 0 \
+   && (replicas[peer].log == replicas[n].log || HAS_RACE(revocation_precedes_entries)))
+inline IssueProof(n, peer) {
+  printf("STEP IssueProof node=%d follower=%d revoked=%d\n", n, peer, proof.node);
+  replicas[n].knownRestarts = replicas[n].knownRestarts | replicas[peer].knownRestarts;
+  proof.restarts = revokedRestarts;
+  proof.membership = membershipOf(replicas[n].log)
+}
+
+inline copyDisk(source, target) {
+  target.term = source.term;
+  target.hasVoted = source.hasVoted;
+  target.log = source.log;
+  target.knownRestarts = source.knownRestarts
+}
+
+#define canShutDown(n) \
+  (shutsDownCleanly && n == 0 && tokenDisk.term == 0 && replicas[n].phase == COMPLETE \
+   && (revocation == 0 || knownRestartsOf(proof.node, n) != revokedRestarts))
+inline RestartCleanly(n) {
+  printf("STEP RestartCleanly node=%d\n", n);
+  copyDisk(replicas[n], tokenDisk);
+  assumeRole(n, follower);
+  enterPhase(n, RESUMING)
+}
+
+#define canRestoreTokenDisk(n) (n == 0 && tokenDisk.term != 0 && !isTokenDiskRestored && (wrongDisks & ~BIT(n)) == 0)
+inline RestoreTokenDisk(n) {
+  printf("STEP RestoreTokenDisk node=%d\n", n);
+  isTokenDiskRestored = true;
+  isTokenGranted = false;
+  wrongDisks = BIT(n);
+  copyDisk(tokenDisk, replicas[n]);
+  assumeRole(n, follower);
+  enterPhase(n, RESUMING)
+}
+
+#define canRedeemToken(n) (replicas[n].phase == RESUMING && (!isTokenUsed || HAS_RACE(token_is_reusable)))
+inline RedeemToken(n) {
+  printf("STEP RedeemToken node=%d\n", n);
+  isTokenUsed = true;
+  isTokenGranted = true
+}
+
+/* A start that recovers with a new incarnation may leave the token unused, but its peers know of it. */
+#define canResume(n) \
+  (replicas[n].phase == RESUMING && isTokenGranted && CONTAINS(votersOf(n), n) \
+   && isMajority(replicas[n].answers | BIT(n), votersOf(n)) \
+   && membershipOf(bestLog(n)) == membershipOf(replicas[n].log))
+inline Resume(n) {
+  printf("STEP Resume node=%d\n", n);
+  markGoal(TokenResumesReplica, COUNT(replicas[n].answers) == 1 && committedEntry > 0);
+  wrongDisks = wrongDisks & ~BIT(n);
+  enterPhase(n, COMPLETE)
 }
 
 /* ---- Drivers ---- */
@@ -341,6 +466,10 @@ proctype Node(byte n) {
          Vote(n, oldRequest.origin, oldRequest.term, HAS_RACE(vote_names_no_incarnation)))
   :: ACTION(canRestart(n) && maxRestarts > 1, Restart(n))
   :: ACTION(canAcceptFloor(n), AcceptFloor(n))
+  :: ACTION(canShutDown(n), RestartCleanly(n))
+  :: ACTION(canRestoreTokenDisk(n), RestoreTokenDisk(n))
+  :: ACTION(canRedeemToken(n), RedeemToken(n))
+  :: ACTION(canResume(n), Resume(n))
   od
 }
 
@@ -352,6 +481,8 @@ proctype Pair(byte n; byte peer) {
          && canGrant(n, replicas[peer].term, replicas[peer].log),
          Vote(n, peer, replicas[peer].term, true))
   :: ACTION(canPropose(n) && changesMembership && COUNT(toggled(n, peer)) >= 3, Propose(n, toggled(n, peer)))
+  :: ACTION(canRevoke(n, peer), Revoke(n, peer))
+  :: ACTION(canIssueProof(n, peer), IssueProof(n, peer))
   :: ACTION(canAnswer(peer, n), Answer(peer, n, replicas[peer].log))
   :: ACTION(canAnswer(peer, n) && replicas[peer].phase == CATCHING_UP, Answer(peer, n, replicas[peer].floor))
   od

@@ -39,6 +39,7 @@ public final class WaitingGroups {
         for (WaitingGroup group : groups.subList(0, Math.min(MAX_LISTED_GROUPS, groups.size()))) {
             text.add(Text.escapeUnprintable(
                     "  group '" + group.getGroup() + "' on " + group.getNode() + ": " + group.getRemedy()));
+            group.getEvidenceList().forEach(line -> text.add("    " + Text.escapeUnprintable(line)));
         }
         if (groups.size() > MAX_LISTED_GROUPS) {
             text.add("  and " + (groups.size() - MAX_LISTED_GROUPS) + " more; --json lists all");

@@ -161,6 +161,12 @@ public final class CoordinatorNode implements Endpoint {
                 prober.onReply(
                         message.getHealthProbeReply().getRoundId(),
                         message.getHealthProbeReply().getHealth());
+            case TOKEN_REDEMPTION -> {
+                Leader leader = getLeader();
+                if (leader != null) {
+                    leader.redeemToken(peer, message.getTokenRedemption());
+                }
+            }
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }

@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.DiskEvidence;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.List;
@@ -19,6 +20,7 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
             return group.setRemedy("none needed: it is catching up").build();
         }
         waiting.getMissingNodesList().forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
+        waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk)));
         return group.setRemedy(describeRemedy(node, waiting)).build();
     }
 
@@ -53,6 +55,18 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                 ? "its log is empty. If the cluster is new, restart the coordinators with --bootstrap. Otherwise "
                         + remedy
                 : remedy + ". If they are lost, restore a backup into a new cluster";
+    }
+
+    private String describeDisk(DiskEvidence disk) {
+        String status = switch (disk.getStatus()) {
+            case DISK_STATUS_RECOVERED -> "it has recovered, so its disk is current";
+            case DISK_STATUS_TOKEN_GRANTED -> "it was shut down cleanly, and no other start of that disk is known";
+            case DISK_STATUS_TOKEN_PENDING -> "it was shut down cleanly, which the coordinators have yet to confirm";
+            case DISK_STATUS_TOKEN_USED -> "its disk was started before, so it is probably an old copy";
+            case DISK_STATUS_UNPROVED, UNRECOGNIZED -> "nothing proves that its disk is current";
+        };
+        return nodeNames.apply(disk.getNode()) + ": the log ends at entry " + disk.getLastIndex() + " of term "
+                + disk.getLastTerm() + "; " + status;
     }
 
     private String joinNames(List<Integer> nodes) {

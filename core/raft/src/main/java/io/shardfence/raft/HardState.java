@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.RaftRevocation;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.RaftHardState;
@@ -15,6 +16,8 @@ final class HardState {
     long commitIndex;
     boolean initialized;
     List<Integer> contacts;
+    long shutdownToken;
+    RaftRevocation revocation;
     final Incarnations incarnations;
 
     HardState(RaftHardState stored) {
@@ -23,6 +26,8 @@ final class HardState {
 
         initialized = stored.getInitialized();
         contacts = stored.getContactsList();
+        shutdownToken = stored.getShutdownToken();
+        revocation = stored.getRevocation();
         incarnations = new Incarnations(stored.getIncarnations());
     }
 
@@ -41,6 +46,8 @@ final class HardState {
                 .setCommitTerm(commitTerm)
                 .setInitialized(initialized)
                 .addAllContacts(contacts)
+                .setShutdownToken(shutdownToken)
+                .setRevocation(revocation)
                 .setIncarnations(incarnations.toMessage())
                 .build()
                 .toByteString();

@@ -37,6 +37,7 @@ final class HostContext {
     final Pacer pacer;
     final TableTransfers transfers;
     final StateFlusher flusher;
+    final ShutdownTokens tokens;
 
     private final long startTimeMs;
 
@@ -45,6 +46,9 @@ final class HostContext {
     long electionCount;
     boolean shuttingDown;
     boolean storeDamaged;
+    /** No message is sent or received any more. */
+    boolean sealed;
+
     private boolean outOfSpace;
 
     HostContext(
@@ -72,6 +76,7 @@ final class HostContext {
         pacer = new Pacer(scheduler);
         transfers = new TableTransfers(
                 Objects.requireNonNull(environment.transferThread()), stateStore.getTableFiles(), pacer);
+        tokens = new ShutdownTokens(environment.random());
         flusher = new StateFlusher(this);
         budget = computeBudget();
     }

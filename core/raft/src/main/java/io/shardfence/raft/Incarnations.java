@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The highest known incarnation of each replica of a group. An incarnation is a counter in the high half and a random
- * number in the low half, so that two starts from the same disk differ.
+ * number in the low half, so that two starts from the same disk differ. That number is 0 only in a revocation.
  */
 final class Incarnations {
     private final Int2LongAVLTreeMap values = new Int2LongAVLTreeMap();
@@ -42,6 +42,21 @@ final class Incarnations {
     }
 
     void createIncarnation(int node, int randomBits) {
+        advanceCounter(node, randomBits == 0 ? 1 : randomBits);
+    }
+
+    /** Makes the known incarnation of {@code node} obsolete, unless it is a revocation already. */
+    void revokeIncarnation(int node) {
+        if ((int) get(node) != 0) {
+            advanceCounter(node, 0);
+        }
+    }
+
+    boolean isRevoked(int node) {
+        return get(node) != 0 && (int) get(node) == 0;
+    }
+
+    private void advanceCounter(int node, int randomBits) {
         recordIncarnation(
                 node, (((get(node) >>> Integer.SIZE) + 1) << Integer.SIZE) | Integer.toUnsignedLong(randomBits));
     }

@@ -24,6 +24,10 @@ final class MessageDispatcher {
         if (message.hasIncarnations() && !mergeIncarnations(peer, message)) {
             return;
         }
+        // Peers would count the votes and acknowledgements of a resuming replica, because they know its incarnation.
+        if (group.recovery.isResuming() && !message.hasRecoveryRequest() && !message.hasRecoveryReply()) {
+            return;
+        }
         if (message.getTerm() > group.getTerm() && imposesTerm(message)) {
             group.enterTerm(message.getTerm());
         }
@@ -46,6 +50,16 @@ final class MessageDispatcher {
             }
             case RECOVERY_REQUEST -> group.recovery.onRequest(peer, message.getRecoveryRequest());
             case RECOVERY_REPLY -> group.recovery.onReply(peer, message.getRecoveryReply());
+            case REVOCATION_REQUEST -> {
+                if (term == group.getTerm() && peer == group.getLeader()) {
+                    group.revocation.onRequest(peer, message.getRevocationRequest());
+                }
+            }
+            case REVOCATION_REPLY -> {
+                if (leader != null) {
+                    group.revocation.onReply(leader, peer, message.getRevocationReply());
+                }
+            }
             case SNAPSHOT_REQUEST -> group.snapshotSender.onRequest(peer, message.getSnapshotRequest());
             case SNAPSHOT_REPLY -> group.snapshotReceiver.onReply(peer, message.getSnapshotReply());
             case BODY_NOT_SET -> {}
@@ -94,10 +108,11 @@ final class MessageDispatcher {
     private void onNewIncarnation(int node, boolean recovering) {
         if (node == host.nodeId) {
             host.hitProbe(RaftProbe.INCARNATION_RAISED);
-            group.recovery.start();
+            group.recovery.startNewIncarnation();
             return;
         }
         group.election.discardVote(node);
+        group.recovery.discardAnswer(node);
         Leader leader = group.getLeaderRole();
         if (leader != null) {
             leader.discardProgress(node);

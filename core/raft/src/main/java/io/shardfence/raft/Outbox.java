@@ -46,6 +46,9 @@ final class Outbox {
     }
 
     private void send(Destination destination, Batch batch) {
+        if (host.sealed) {
+            return;
+        }
         Envelope envelope = Envelope.newBuilder().setRaft(batch.builder).build();
         host.environment.network().send(destination.peer(), destination.lane(), envelope);
     }

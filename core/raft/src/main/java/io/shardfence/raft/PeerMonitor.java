@@ -18,9 +18,17 @@ final class PeerMonitor {
     /** Larger than the age of a heartbeat, so that two processes never both find the other warmer. */
     private static final long MIN_UPTIME_DIFFERENCE_MS = 1_000;
 
+    /** A machine without the process refuses each heartbeat's connection. A lost connection fails far less often. */
+    private static final int MAX_HEARTBEATS_PER_REFUSAL = 4;
+
+    private static final long DEAD_AFTER_REFUSING_MS = 1_000;
+    /** Long, because a peer that was only paused or cut off would have to recover. See journal/restart-beside-dead-voter.md. */
+    static final long DEAD_AFTER_SILENCE_MS = 120_000;
+
     private final HostContext host;
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
     private boolean membersChanged;
+    private boolean sealing;
     private boolean ownDiskNearlyFull;
 
     PeerMonitor(HostContext host) {
@@ -30,6 +38,17 @@ final class PeerMonitor {
     /** Returns whether {@code node} is not suspected. A new peer has one timeout in which to be heard. */
     boolean isAlive(int node) {
         return node == host.nodeId || getPeer(node).alive;
+    }
+
+    /** Returns whether the process of {@code node} seems to have ended without a shutdown token. */
+    boolean isPresumedDead(int node) {
+        if (isAlive(node)) {
+            return false;
+        }
+        Peer peer = getPeer(node);
+        return !peer.sealed
+                && (peer.lastDisconnectMs - Math.max(peer.refusingSinceMs, peer.lastHeardMs) >= DEAD_AFTER_REFUSING_MS
+                        || host.getNowMs() - peer.lastHeardMs >= DEAD_AFTER_SILENCE_MS);
     }
 
     /** Returns for how long {@code node} has been alive and willing to lead, or -1 if it is not. */
@@ -101,6 +120,11 @@ final class PeerMonitor {
     void onDisconnect(int node) {
         Peer peer = peers.get(node);
         if (peer != null) {
+            long maxGapMs = MAX_HEARTBEATS_PER_REFUSAL * host.getHeartbeatIntervalMs() + peer.link.getRoundTripMs();
+            if (host.getNowMs() - peer.lastDisconnectMs > maxGapMs) {
+                peer.refusingSinceMs = host.getNowMs();
+            }
+            peer.lastDisconnectMs = host.getNowMs();
             peer.heard = false;
             peer.clockOffsetMs = null;
             setAlive(peer, false);
@@ -130,6 +154,11 @@ final class PeerMonitor {
         }
     }
 
+    void sendLastHeartbeats() {
+        sealing = true;
+        peers.values().forEach(peer -> sendHeartbeat(peer, false));
+    }
+
     private long getTimeoutMs(Peer peer) {
         return switch (host.options.failureDetection()) {
             case FIXED -> host.getFailureTimeoutMs();
@@ -151,6 +180,7 @@ final class PeerMonitor {
         if (heartbeat.getProbe()) {
             sendHeartbeat(peer, false);
         }
+        peer.sealed = heartbeat.getSealed();
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
@@ -166,6 +196,7 @@ final class PeerMonitor {
                 .setSendTimeMs(schedulerMs)
                 .setWallTimeUs(host.scheduler.getWallTimeUs())
                 .setProbe(isProbe)
+                .setSealed(sealing)
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
@@ -220,6 +251,9 @@ final class PeerMonitor {
         boolean diskHung;
         long uptimeMs;
         long wallClockOffsetUs;
+        boolean sealed;
+        long refusingSinceMs;
+        long lastDisconnectMs;
         long lastHeardMs;
         long eligibleSinceMs;
         long heartbeatsRequestedUntilMs = Long.MIN_VALUE;
@@ -229,6 +263,8 @@ final class PeerMonitor {
 
         Peer(int node, long nowMs) {
             this.node = node;
+            refusingSinceMs = nowMs;
+            lastDisconnectMs = nowMs;
             lastHeardMs = nowMs;
             eligibleSinceMs = nowMs;
         }

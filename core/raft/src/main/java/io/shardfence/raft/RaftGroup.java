@@ -33,6 +33,7 @@ final class RaftGroup implements Replica {
     final Election election;
     final Follower follower;
     final Recovery recovery;
+    final Revocation revocation;
     final SnapshotSender snapshotSender;
     final SnapshotReceiver snapshotReceiver;
     final MessageDispatcher dispatcher;
@@ -54,6 +55,7 @@ final class RaftGroup implements Replica {
         election = new Election(this, host);
         follower = new Follower(this, host);
         recovery = new Recovery(this, host);
+        revocation = new Revocation(this, host);
         snapshotSender = new SnapshotSender(this, host);
         snapshotReceiver = new SnapshotReceiver(this, host, checkpoint.getRebuild());
         dispatcher = new MessageDispatcher(this, host);
@@ -421,6 +423,7 @@ final class RaftGroup implements Replica {
     /** Runs about once a second, also on idle groups. */
     void onAudit() {
         retention.compactLog();
+        revocation.onAudit();
         if (leaderRole == null) {
             follower.onAudit();
         }

@@ -141,7 +141,7 @@ public final class RaftHost {
     }
 
     public void onMessage(int peer, RaftBatch batch) {
-        if (!started || peer <= 0 || peer == host.nodeId) {
+        if (!started || host.sealed || peer <= 0 || peer == host.nodeId) {
             return;
         }
         host.peers.onBatch(peer, batch);
@@ -268,6 +268,23 @@ public final class RaftHost {
     public void handOverAll() {
         host.shuttingDown = true;
         copyGroups().forEach(RaftGroup::stepDown);
+    }
+
+    /**
+     * Ends all Raft traffic of this process, and then writes a shutdown token. With the coordinator's grant of that token, the
+     * next start needs answers from only a quorum of each group, itself included.
+     */
+    public void sealReplicas(Runnable onDurable) {
+        host.peers.sendLastHeartbeats();
+        host.outbox.flush();
+        host.sealed = true;
+        long token = host.environment.random().nextLong() | 1;
+        copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
+        host.logStore.sync(onDurable);
+    }
+
+    public ShutdownTokens getShutdownTokens() {
+        return host.tokens;
     }
 
     private RaftGroup createGroup(int group) {

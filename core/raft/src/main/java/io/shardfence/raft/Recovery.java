@@ -1,5 +1,8 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.RaftRevocation;
+import io.shardfence.protocol.wire.RaftMembership;
+import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
@@ -22,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>The replica announces a new incarnation, and neither votes nor counts until enough peers have recorded it and
  * answered with their terms and log positions. The best of those positions is its floor. Until its own log reaches the
  * floor it does not campaign, and votes only for candidates that have reached it, as if it held that log.
+ *
+ * <p>Two proofs let it go on beside a dead voter: a {@link Revocation} in an answer, and its own {@link ShutdownTokens token}.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -40,6 +45,10 @@ final class Recovery {
     /** When each peer last asked from an empty disk. Such a peer knows no members, so it sends no heartbeats. */
     private final Map<Integer, Long> emptyDiskRequestTimesMs = new TreeMap<>();
 
+    /** The token with which this replica started, or 0. */
+    private final long storedToken;
+
+    private long requestId;
     private long recoveredIndex;
     private Phase phase = Phase.ASKING;
     private RaftRecoveryReply floor = RaftRecoveryReply.getDefaultInstance();
@@ -56,11 +65,23 @@ final class Recovery {
     Recovery(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
+        storedToken = group.state.shutdownToken;
+    }
+
+    void start() {
+        host.tokens.addStoredToken(storedToken);
+        if (storedToken == 0 || !group.state.initialized) {
+            startNewIncarnation();
+            return;
+        }
+        phase = Phase.RESUMING;
+        requestId = host.environment.random().nextLong();
+        askPeers();
+        evaluateAnswers();
     }
 
     /** Draws an incarnation above all known ones of this replica. It runs again if a peer knows a higher one. */
-    void start() {
-        phase = Phase.ASKING;
+    void startNewIncarnation() {
         answers.clear();
 
         retryCount = 0;
@@ -68,11 +89,33 @@ final class Recovery {
         if (group.getLeaderRole() != null) {
             group.forgetLeader();
         }
-        group.state.incarnations.createIncarnation(
-                host.nodeId, host.environment.random().nextInt());
-        group.saveState();
+        createIncarnation();
         askPeers();
         evaluateAnswers();
+    }
+
+    private void createIncarnation() {
+        phase = Phase.ASKING;
+        group.state.shutdownToken = 0;
+        group.state.incarnations.createIncarnation(
+                host.nodeId, host.environment.random().nextInt());
+        requestId = group.state.incarnations.get(host.nodeId);
+        group.saveState();
+    }
+
+    /**
+     * A resuming replica replaces its token only if this start has used that up. Beside a revoked voter there is none,
+     * because that voter would not learn of the next start.
+     */
+    void saveShutdownToken(long token) {
+        if ((isComplete() || (isResuming() && hasGrantedToken())) && !group.snapshotReceiver.needsSnapshot() && group.getVoters().stream().noneMatch(group.state.incarnations::isRevoked)) {
+            group.state.shutdownToken = token;
+            group.saveState();
+        }
+    }
+
+    boolean isResuming() {
+        return phase == Phase.RESUMING;
     }
 
     boolean isComplete() {
@@ -85,7 +128,7 @@ final class Recovery {
     }
 
     boolean hasEnoughAnswers() {
-        return phase != Phase.ASKING;
+        return phase == Phase.CATCHING_UP || isComplete();
     }
 
     boolean mayVoteFor(LogPosition position) {
@@ -113,6 +156,14 @@ final class Recovery {
                 .setGroup(group.id)
                 .addAllMissingNodes(getMissingNodes())
                 .setCatchingUp(hasEnoughAnswers() && group.getLeader() != 0);
+        Map<Integer, RaftRecoveryReply> disks = new TreeMap<>(answers);
+        disks.put(host.nodeId, describeOwnLog().toBuilder().setDiskStatus(getDiskStatus()).build());
+        disks.keySet().removeIf(this::hasEmptyDisk);
+        disks.forEach((node, disk) -> waiting.addDisksBuilder()
+                .setNode(node)
+                .setLastIndex(disk.getLastIndex())
+                .setLastTerm(disk.getLastTerm())
+                .setStatus(disk.getDiskStatus()));
         List<Integer> voters = List.copyOf(getPresumedVoters());
         for (int node : voters) {
             if (hasEmptyDisk(node)) {
@@ -139,6 +190,9 @@ final class Recovery {
         if (best.getMembershipsCount() > 0) {
             LOG.warn("node {} trusts its disk for group {} without nodes {}", host.nodeId, group.id, getMissingNodes());
             reportedCommit = RaftAppliedState.getDefaultInstance();
+            if (isResuming()) {
+                createIncarnation();
+            }
             acceptFloor(best);
         }
     }
@@ -149,7 +203,16 @@ final class Recovery {
         } else {
             emptyDiskRequestTimesMs.remove(peer);
         }
-        if (phase == Phase.ASKING && !answers.containsKey(peer) && group.state.initialized && retryCount > 1) {
+        boolean isPeerResuming = request.getRequestId() != group.state.incarnations.get(peer);
+        Leader leader = group.getLeaderRole();
+        if (leader != null && isPeerResuming) {
+            // It has no new incarnation that would show its restart.
+            leader.discardProgress(peer);
+        } else if (isResuming() && !isPeerResuming && !hasGrantedToken()) {
+            // A copy of this disk could still resume, and would not know the peer's new incarnation.
+            return;
+        }
+        if (!hasEnoughAnswers() && !answers.containsKey(peer) && group.state.initialized && retryCount > 1) {
             // The peer has just come up, so the next retry need not wait for the backoff.
             nextRetryMs = Math.min(nextRetryMs, host.getNowMs() + RETRY_MS);
         }
@@ -158,7 +221,7 @@ final class Recovery {
             return;
         }
         RaftRecoveryReply.Builder reply = (group.state.initialized ? describeOwnLog() : findBest(List.of(floor)))
-                .toBuilder().setCommitted(getKnownCommit()).setIncarnation(request.getIncarnation());
+                .toBuilder().setCommitted(getKnownCommit()).setRequestId(request.getRequestId()).setRevocation(group.state.revocation).setDiskStatus(getDiskStatus());
         group.saveState(() -> {
             unansweredPeers.remove(peer);
             group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryReply(reply));
@@ -166,13 +229,18 @@ final class Recovery {
     }
 
     void onReply(int peer, RaftRecoveryReply reply) {
-        if (!isComplete() && reply.getIncarnation() == getIncarnation()) {
+        if (!isComplete() && reply.getRequestId() == requestId) {
             answers.put(peer, reply);
             if (reply.getCommitted().getIndex() > reportedCommit.getIndex()) {
                 reportedCommit = reply.getCommitted();
             }
             evaluateAnswers();
         }
+    }
+
+    /** Forgets the answer of {@code node}, which has restarted and may no longer know this replica's incarnation. */
+    void discardAnswer(int node) {
+        answers.remove(node);
     }
 
     void onLogDurable() {
@@ -194,6 +262,12 @@ final class Recovery {
 
     /** Returns whether another tick is needed. */
     boolean onTick() {
+        if (host.sealed) {
+            return false;
+        }
+        if (isResuming()) {
+            resumeIfProved();
+        }
         if (!isComplete() && host.getNowMs() >= nextRetryMs) {
             evaluateAnswers();
             askPeers();
@@ -208,7 +282,7 @@ final class Recovery {
         nodes.add(group.getLeader());
         nodes.removeAll(List.of(0, host.nodeId));
         RaftRecoveryRequest request = RaftRecoveryRequest.newBuilder()
-                .setIncarnation(getIncarnation())
+                .setRequestId(requestId)
                 .setEmptyDisk(!group.state.initialized)
                 .build();
         for (int node : nodes) {
@@ -227,13 +301,53 @@ final class Recovery {
                 subset.put(sorted.get(count - 1).getKey(), sorted.get(count - 1).getValue());
             }
             RaftRecoveryReply best = findBest(subset.values());
-            if (reachesReportedCommit(getPosition(best))
-                    && host.options
-                            .recoveryRules()
-                            .hasEnoughAnswers(host.nodeId, best.getMembershipsList(), subset.keySet())) {
-                acceptFloor(best);
+            if (reachesReportedCommit(getPosition(best)) && areSufficient(subset, best)) {
+                if (isResuming()) {
+                    // These peers allow an ordinary recovery, which needs no coordinator.
+                    startNewIncarnation();
+                } else {
+                    acceptFloor(best);
+                }
                 return;
             }
+        }
+    }
+
+    /** Also adopts a proof that it relies on, because the peer may need it for its own recovery. */
+    private boolean areSufficient(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
+        if (host.options.recoveryRules().hasEnoughAnswers(host.nodeId, best.getMembershipsList(), subset.keySet())) {
+            return true;
+        }
+        for (var answer : subset.entrySet()) {
+            RaftRevocation proof = answer.getValue().getRevocation();
+            if (group.revocation.makesAnswerSufficient(proof, answer.getKey(), getLatestMembership(best))) {
+                host.hitProbe(RaftProbe.RECOVERED_BESIDE_REVOKED_VOTER);
+                group.revocation.saveProof(proof);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * The disk is current unless another start has counted since the token was written. One that resumed has used the
+     * token. One with a new incarnation is known in every quorum of this membership, and an answer would have shown it.
+     */
+    private void resumeIfProved() {
+        RaftMembership membership = group.log.memberships.getLatest();
+        if (getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_USED) {
+            startNewIncarnation();
+        } else if (hasGrantedToken()
+                && getLatestMembership(findBest(answers.values())).equals(membership)
+                && membership.getVotersList().contains(host.nodeId)
+                && Quorums.hasQuorum(
+                        membership.getVotersList(), node -> node == host.nodeId || answers.containsKey(node))) {
+            host.hitProbe(RaftProbe.RESUMED_BY_TOKEN);
+            group.state.shutdownToken = 0;
+            answers.clear();
+            requestId = 0;
+            reportedCommit = RaftAppliedState.getDefaultInstance();
+            acceptFloor(describeOwnLog());
         }
     }
 
@@ -282,8 +396,17 @@ final class Recovery {
                 .build();
     }
 
-    private long getIncarnation() {
-        return group.state.incarnations.get(host.nodeId);
+    private DiskStatus getDiskStatus() {
+        return isComplete() ? DiskStatus.DISK_STATUS_RECOVERED : host.tokens.getStatus(storedToken);
+    }
+
+    private boolean hasGrantedToken() {
+        return getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_GRANTED;
+    }
+
+    private static RaftMembership getLatestMembership(RaftRecoveryReply reply) {
+        int count = reply.getMembershipsCount();
+        return count == 0 ? RaftMembership.getDefaultInstance() : reply.getMemberships(count - 1);
     }
 
     private boolean reachesFloor(LogPosition position) {
@@ -324,6 +447,8 @@ final class Recovery {
     }
 
     private enum Phase {
+        /** Asking, but with the incarnation that wrote the shutdown token. */
+        RESUMING,
         ASKING,
         CATCHING_UP,
         COMPLETE

@@ -31,6 +31,8 @@ final class RandomFaultRun {
     private int wrongDiskNode;
 
     private boolean loadRunning = true;
+    /** Whether half of the faults are those of {@link #injectRestartFault}. */
+    boolean hasRestartFaults;
 
     RandomFaultRun(long seed, RaftOptions options) {
         cluster = new TestCluster(seed, REPLICA_COUNT, options);
@@ -73,7 +75,40 @@ final class RandomFaultRun {
         }
     }
 
+    /** Clean shutdowns whose disks return later, and nodes that stay down until they are revoked. */
+    private void injectRestartFault(TestNode node) {
+        switch (random.nextInt(8)) {
+            case 0, 1 ->
+                node.process.defer(() -> node.host.sealReplicas(() -> {
+                    oldDisks.put(node.id, node.disk.copy());
+                    node.process.crash();
+                    cluster.scheduler.schedule(random.nextInt(1_000), () -> startNode(node.id, cluster.getNode(node.id).disk));
+                }));
+            case 2 -> {
+                node.process.crash();
+                cluster.scheduler.runFor(random.nextInt(4_000));
+            }
+            case 3 -> imitateDeath(node);
+            case 4 -> replaceDisk(node);
+            case 5 -> cluster.network.unblockAllLinks();
+            default -> cluster.nodes.keySet().forEach(cluster::redeemTokens);
+        }
+    }
+
+    /** A firewall that rejects connections makes a running node look dead. */
+    private void imitateDeath(TestNode node) {
+        cluster.isolateNodes(node.id);
+        for (int count = random.nextInt(80); count > 0; count--) {
+            cluster.nodes.values().forEach(peer -> peer.process.defer(() -> peer.onDisconnect(node.id)));
+            cluster.scheduler.runFor(50);
+        }
+    }
+
     private void injectFault(TestNode node) {
+        if (hasRestartFaults && random.nextBoolean()) {
+            injectRestartFault(node);
+            return;
+        }
         int group = groups.get(random.nextInt(groups.size()));
         switch (random.nextInt(16)) {
             case 0 -> crashNode(node);
@@ -244,6 +279,11 @@ final class RandomFaultRun {
         cluster.network.unblockAllLinks();
         cluster.network.setDefaultProfile(LinkProfile.LAN);
         restartCrashedNodes();
+        if (hasRestartFaults) {
+            // Shutdowns that wait for a stalled disk or a pause still have to end.
+            cluster.scheduler.runFor(10_000);
+            cluster.nodes.keySet().forEach(cluster::redeemTokens);
+        }
         cluster.nodes.values().forEach(node -> node.disk.setCongested(false));
         cluster.waitUntil(() -> cluster.nodes.values().stream().allMatch(TestNode::isRunning));
     }

@@ -22,9 +22,10 @@ class RandomFaultTest {
         Set<RaftProbe> probes = EnumSet.noneOf(RaftProbe.class);
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             probes.addAll(runSeed(seed).probeCounts.keySet());
+            probes.addAll(runSeed(seed, 0, true).probeCounts.keySet());
             if (seed % SLOW_STORE_SEED_INTERVAL == 0) {
                 probes.addAll(
-                        runSeed(seed, SLOW_STORE_WRITE_COST_US).probeCounts.keySet());
+                        runSeed(seed, SLOW_STORE_WRITE_COST_US, false).probeCounts.keySet());
             }
         }
 
@@ -58,17 +59,18 @@ class RandomFaultTest {
     }
 
     private static TestCluster runSeed(long seed) {
-        return runSeed(seed, 0);
+        return runSeed(seed, 0, false);
     }
 
-    private static TestCluster runSeed(long seed, long storeWriteCostUs) {
+    private static TestCluster runSeed(long seed, long storeWriteCostUs, boolean hasRestartFaults) {
         RandomFaultRun run = createRun(seed);
+        run.hasRestartFaults = hasRestartFaults;
         run.cluster.setStoreWriteCostUs(storeWriteCostUs);
         try {
             run.run();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(
-                    "seed " + seed + " with storeWriteCostUs " + storeWriteCostUs + " failed at "
+                    "seed " + seed + " with storeWriteCostUs " + storeWriteCostUs + " and hasRestartFaults " + hasRestartFaults + " failed at "
                             + run.cluster.scheduler.getNowMs() + " ms",
                     e);
         }

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.TokenRedemption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
@@ -33,6 +34,7 @@ final class TestCluster implements Tracer {
 
     private final Map<Integer, GroupHistory> histories = new TreeMap<>();
     private final Map<Integer, List<Integer>> targetVoters = new TreeMap<>();
+    private final Map<Long, Long> startIdsByToken = new TreeMap<>();
     private long storeWriteCostUs;
 
     TestCluster(long seed, int nodeCount, RaftOptions options) {
@@ -146,6 +148,23 @@ final class TestCluster implements Tracer {
 
     void crashNode(int id) {
         getNode(id).process.crash();
+    }
+
+    /** Shuts the node down with a token, and returns a copy of its disk. */
+    FakeDisk sealNode(int id) {
+        TestNode node = getNode(id);
+        node.host.sealReplicas(node.process::crash);
+        waitUntil(node.process::isCrashed);
+        return node.disk.copy();
+    }
+
+    /** Answers the node's requests as the coordinator does. */
+    void redeemTokens(int id) {
+        ShutdownTokens tokens = getNode(id).host.getShutdownTokens();
+        for (TokenRedemption request : tokens.listRequests()) {
+            long startId = startIdsByToken.computeIfAbsent(request.getToken(), token -> request.getStartId());
+            tokens.onReply(request.toBuilder().setGranted(startId == request.getStartId()).build());
+        }
     }
 
     void isolateNodes(Integer... side) {

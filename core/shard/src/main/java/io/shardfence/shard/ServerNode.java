@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.BackupWorkers;
@@ -158,6 +159,7 @@ public final class ServerNode implements Endpoint {
                 onCoordinatorHeartbeat(message.getCoordinatorHeartbeat());
             }
             case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
+            case TOKEN_REDEMPTION -> raftHost.getShutdownTokens().onReply(message.getTokenRedemption());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {
                 // The rest is for the router that shares this process.
@@ -359,6 +361,9 @@ public final class ServerNode implements Endpoint {
     private void sendHeartbeats() {
         transferControl.leaseJobBudgets(getShardViews());
         List<String> savedFiles = server.savedRows().listFiles();
+        for (TokenRedemption request : raftHost.getShutdownTokens().listRequests()) {
+            server.directory().getCoordinators().forEach(node -> server.send(node, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(request)));
+        }
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())

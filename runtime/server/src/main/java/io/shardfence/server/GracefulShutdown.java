@@ -43,10 +43,19 @@ final class GracefulShutdown {
                 .join();
     }
 
+    /** A coordinator leaves no shutdown token, because only its own group could grant it. */
+    private void finishShutdown(boolean handedOver) {
+        if (context.serverNode() == null) {
+            completion.complete(handedOver);
+        } else {
+            context.raftHost().sealReplicas(() -> completion.complete(handedOver));
+        }
+    }
+
     private void pollProgress(long handoverDeadlineMs) {
         boolean handedOver = context.raftHost().getLeaderCount() == 0;
         if (drainedCount >= listeners.size() && (handedOver || scheduler.getNowMs() >= handoverDeadlineMs)) {
-            scheduler.schedule(LINGER_MS, () -> completion.complete(handedOver));
+            scheduler.schedule(LINGER_MS, () -> finishShutdown(handedOver));
         } else {
             scheduler.schedule(POLL_INTERVAL_MS, () -> pollProgress(handoverDeadlineMs));
         }

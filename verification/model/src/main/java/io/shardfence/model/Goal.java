@@ -15,6 +15,8 @@ enum Goal {
     ABORT_DRAINS_MOVE(Bounds.DRAIN, "AbortDrainsMove"),
     RECOVERED_REPLICA_LEADS(Bounds.THREE_VOTERS, "RecoveredReplicaLeads"),
     RECOVERY_FOLLOWS_MEMBERSHIP(Bounds.REPLICA_REPLACEMENT, "RecoveryFollowsMembership"),
+    OLD_DISK_RECOVERS_FROM_ONE_PEER(Bounds.REVOCATION, "OldDiskRecoversFromOnePeer"),
+    TOKEN_RESUMES_REPLICA(Bounds.SHUTDOWN_TOKEN, "TokenResumesReplica"),
     REPLICA_WITHOUT_STATE_COMMITS(Bounds.LAGGING_REPLICAS, "ReplicaWithoutStateCommits"),
     LOST_DISK_IS_REBUILT(Bounds.LAGGING_REPLICAS, "LostDiskIsRebuilt"),
     REWOUND_COPY_IS_CONFIRMED(Bounds.MISSED_FILES, "RewoundCopyIsConfirmed"),

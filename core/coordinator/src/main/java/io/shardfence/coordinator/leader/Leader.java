@@ -1,5 +1,8 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
@@ -168,6 +171,13 @@ public final class Leader implements StateListener {
 
     public void onHeartbeat(int node, ServerHeartbeat heartbeat) {
         topologyPublisher.onHeartbeat(node, heartbeat);
+    }
+
+    public void redeemToken(int node, TokenRedemption request) {
+        proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {
+            Envelope reply = Envelope.newBuilder().setTokenRedemption(request.toBuilder().setGranted(result.accepted())).build();
+            context.env().network().send(node, Lane.CONTROL, reply);
+        });
     }
 
     public void onDisconnect(int node) {

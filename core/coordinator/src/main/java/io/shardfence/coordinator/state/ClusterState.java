@@ -217,6 +217,7 @@ public final class ClusterState implements CoordinatorView {
             case ABORT_MOVE -> ActionResult.of(moves.abortMove(action.getAbortMove()));
             case DROP_COPY -> ActionResult.of(moves.dropCopy(action.getDropCopy()));
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
+            case REDEEM_TOKEN -> ActionResult.of(TokenRedemptions.redeemToken(context.store, action.getRedeemToken()));
             case RECORD_TIME -> ActionResult.of(true);
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));

@@ -11,6 +11,7 @@ enum StoreKeys {
     COMMAND('o'),
     COMMAND_ORDER('a'),
     JOB('j'),
+    SHUTDOWN_TOKEN('T'),
     JOB_ORDER('n'),
     BARRED_JOB('b'),
     INVALID_INVOCATION('i');

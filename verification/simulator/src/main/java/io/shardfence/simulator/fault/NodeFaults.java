@@ -35,6 +35,9 @@ public final class NodeFaults {
         FakeProcess process = node.getProcess();
         if (node.isRunning()) {
             process.defer(node.getRaftHost()::handOverAll);
+            if (!node.isCoordinator()) {
+                process.schedule(exitDelayMs / 2, () -> node.getRaftHost().sealReplicas(() -> {}));
+            }
             process.schedule(exitDelayMs, process::crash);
         }
         return () -> {

@@ -1,0 +1,151 @@
+package io.shardfence.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.FakeDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestartBesideDeadVoterTest {
+    private static final int GROUP = TestCluster.GROUP;
+    private static final long REVOCATION_MS = 2_500;
+
+    private final TestCluster cluster = TestCluster.createFormed(3);
+
+    @ParameterizedTest
+    @CsvSource({"1, own", "1, old", "2, old", "1, empty", "2, empty"})
+    void bothSurvivorsCrashAndOneReturnsWithAnyDisk(int node, String diskKind) {
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        FakeDisk disk = switch (diskKind) {
+            case "own" -> cluster.getNode(node).disk;
+            case "old" -> cluster.getNode(node).disk.copy();
+            default -> new FakeDisk(cluster.scheduler);
+        };
+        cluster.commitCommands(5);
+
+        cluster.startNode(node, disk);
+        cluster.restartNode(3 - node);
+
+        expectProgress();
+        cluster.restartNode(3);
+        expectProgress();
+    }
+
+    @Test
+    void voterThatIsSilentForLongIsRevoked() {
+        cluster.getNode(3).process.powerOff();
+        cluster.scheduler.runFor(PeerMonitor.DEAD_AFTER_SILENCE_MS + REVOCATION_MS);
+
+        cluster.restartNode(1);
+
+        expectProgress();
+    }
+
+    @Test
+    void voterThatWasPausedForAMinuteStillReplacesADeadLeader() {
+        cluster.getNode(3).process.pause();
+        cluster.scheduler.runFor(60_000);
+
+        cluster.crashNode(1);
+        cluster.getNode(3).process.resume();
+
+        expectProgress();
+    }
+
+    @Test
+    void proofEndsWhenTheRevokedVoterReturns() {
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        FakeDisk oldDisk = cluster.getNode(1).disk.copy();
+        cluster.restartNode(3);
+        expectProgress();
+        cluster.isolateNodes(2);
+        cluster.commitCommands(1);
+
+        cluster.crashNode(3);
+        cluster.startNode(1, oldDisk);
+        cluster.network.unblockAllLinks();
+
+        expectWait(1, 3);
+    }
+
+    @Test
+    void returningVoterNeedsANewAnswerFromASurvivorThatHasForgottenIt() {
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        FakeDisk oldDisk = cluster.getNode(2).disk.copy();
+        cluster.network.blockLink(3, 1);
+        cluster.network.blockLink(2, 1);
+        cluster.restartNode(3);
+        cluster.waitUntil(() -> cluster.getReplica(3).recovery.getMissingNodes().equals(List.of(1)));
+        cluster.isolateNodes(3);
+        cluster.scheduler.runFor(10);
+        cluster.startNode(2, oldDisk);
+        cluster.network.unblockLink(2, 1);
+        cluster.waitUntil(cluster.getNode(2)::isRecovered);
+
+        cluster.network.unblockAllLinks();
+        cluster.isolateNodes(2);
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(cluster.getReplica(3).recovery.getMissingNodes()).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anyTwoResumeAfterACleanShutdownOfAll(int missingNode) {
+        for (int node : List.of(3, 2, 1)) {
+            cluster.sealNode(node);
+            cluster.scheduler.runFor(2 * PeerMonitor.DEAD_AFTER_SILENCE_MS);
+        }
+
+        for (int node : List.of(1, 2, 3)) {
+            if (node != missingNode) {
+                cluster.restartNode(node);
+                cluster.redeemTokens(node);
+            }
+        }
+
+        expectProgress();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyOfACleanlyShutDownDiskDoesNotResume(boolean firstStartRedeems) {
+        FakeDisk oldDisk = cluster.sealNode(2);
+        cluster.isolateNodes(3);
+        cluster.restartNode(2);
+        if (firstStartRedeems) {
+            cluster.redeemTokens(2);
+        } else {
+            cluster.network.unblockAllLinks();
+        }
+        cluster.waitUntil(cluster.getNode(2)::isRecovered);
+        cluster.isolateNodes(3);
+        cluster.commitCommands(1);
+
+        cluster.crashNode(1);
+        cluster.startNode(2, oldDisk);
+        cluster.redeemTokens(2);
+        cluster.network.unblockAllLinks();
+
+        expectWait(2, 1);
+    }
+
+    private void expectProgress() {
+        cluster.commitCommands(1);
+        cluster.waitForConvergence(GROUP);
+    }
+
+    private void expectWait(int waitingNode, int missingNode) {
+        cluster.scheduler.runFor(10_000);
+        assertThat(cluster.getReplica(waitingNode).recovery.getMissingNodes()).containsExactly(missingNode);
+        assertThat(cluster.findLeader(GROUP)).isNull();
+        cluster.restartNode(missingNode);
+        expectProgress();
+    }
+}

@@ -1,0 +1,55 @@
+# Restarts beside a dead voter
+
+## Problem
+
+A replica cannot tell that its disk is old, so in a group of three it needed both peers after every start. With one machine dead, any restart of a second halted its groups
+until `recover --trust-disks`. So did a clean shutdown after which one machine stayed off.
+
+One fact limits every solution. If B may recover from A alone, then B and C must never commit without A. Otherwise an old disk of B loses that commit, and A cannot know.
+
+## Options
+
+Only the chosen two were built. The others were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Demote the dead voter by a membership change | Groups of two are outside the recovery model, and repair, placement and health would all see the change. |
+| A token that the shutdown registers at both peers | Unsafe: B uses it at C, they commit, and a copy of B's disk uses it at A. |
+| A token at one peer | Safe, but that peer may be the missing one. Beside a peer that is already dead, revocation does the same. |
+| Boot ids, inode numbers or file times | A restored block device has them all. |
+| **Revoke the dead voter's incarnation** | Chosen. It is a restart of which the voter does not know, so the existing rules discard its votes and make it recover. |
+| **A token that the coordinator grants once** | Chosen. The shutdown needs no coordinator, so any order of stopping works. The replica keeps its incarnation, which makes the restart a long pause. A new one could outrank a revocation. |
+
+Coordinators have no token, because nothing outside their group could grant it. Five coordinators need none.
+
+## When to revoke
+
+Revoking a crashed process costs nothing, since it needs both answers anyway. Revoking one that is only paused or cut off halts the group if a survivor dies before it is back.
+So refused connections count after 1 s, and silence only after 2 minutes. That value is a judgement: a repair takes hours, and few partitions last minutes. **Miss:** after a machine
+dies silently, a second crash within those 2 minutes still halts its groups. A server that left a token is not revoked by those that saw it leave, or a slow shutdown of the cluster would void the first tokens.
+
+## Holes found on the way
+
+1. **A forgotten answer.** C returns, and B answers it. B restarts with an old disk and recovers by A's proof. A then answers C, which counts, while B still holds the proof.
+   It was found by reading, after 3,000 simulator seeds and the searches with two restarts had passed. With three restarts Spin confirmed it, after 14 million states. A replica now
+   discards an answer when it learns that its sender has restarted.
+2. **An answer before the grant.** A resuming replica could record a peer's incarnation, and a copy of its disk could then resume without that record. It now answers such a peer only after the grant.
+3. **A token beside a revoked voter.** That voter would not learn of the next start, and could later vouch for a copy of the disk. No token is written then. This and the last were found by reading only.
+4. **A vacuous model.** One edit left the grant out of the driver, and every token search passed. The reachability goal and the two token races showed it.
+
+## Evidence
+
+Besides the searches in `Bounds`, these held once, with hash compaction:
+
+| Search | States |
+|---|---|
+| Revocation with 2 membership changes | 25.9 million |
+| Token with 2 membership changes | 35.7 million |
+| Token with 2 restarts | 8.3 million |
+| Token with 5 voters | 18.4 million |
+| Token, revocation and 2 restarts | 18.9 million |
+
+A proof that outlives a membership change also held, in 24.8 million states. The counterexample that motivates that rule needs five nodes and four changes, so the rule rests on reasoning.
+
+`RandomFaultTest` runs each seed a second time with clean shutdowns whose disks return, and with running nodes that look dead; 1,500 further seeds passed. So did 5,000 seeds of the simulator.
+In 1,500 more, one removal of a server never ended, with no replica waiting for recovery. `RestartBesideDeadNodeTest` runs both proofs on real processes.
