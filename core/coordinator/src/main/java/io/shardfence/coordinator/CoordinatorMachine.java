@@ -138,7 +138,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         } else if (initializationTerm != term) {
             CoordinatorAction initialize =
                     CoordinatorAction.newBuilder().setInitialize(host.spec()).build();
-            ClusterClock clock = new ClusterClock(host.env().scheduler(), replica, () -> 0);
+            ClusterClock clock = new ClusterClock(host.env().scheduler(), host.rules(), replica, () -> 0);
             if (replica.propose(Proposer.encodeEntry(clock, List.of(initialize)), null)) {
                 initializationTerm = term;
             }

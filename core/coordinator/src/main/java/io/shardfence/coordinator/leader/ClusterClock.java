@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.raft.Replica;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class ClusterClock {
     private static final long SLEWED_US_PER_MS = 900;
 
     private final Scheduler scheduler;
+    private final CoordinatorRules rules;
     private final Replica replica;
     private final LongSupplier loggedTimeUs;
     private boolean started;
@@ -31,8 +33,9 @@ public final class ClusterClock {
 
     private long lastCallMs;
 
-    public ClusterClock(Scheduler scheduler, Replica replica, LongSupplier loggedTimeUs) {
+    public ClusterClock(Scheduler scheduler, CoordinatorRules rules, Replica replica, LongSupplier loggedTimeUs) {
         this.scheduler = scheduler;
+        this.rules = rules;
         this.replica = replica;
         this.loggedTimeUs = loggedTimeUs;
         lastCallMs = scheduler.getNowMs();
@@ -44,7 +47,7 @@ public final class ClusterClock {
         long slewedUs = lastTimeUs + (nowMs - lastCallMs) * SLEWED_US_PER_MS;
         long wallTimeUs = getTrustedTimeUs(nowMs);
         // The monotonic clock has whole milliseconds, so a smaller lead is rounding.
-        lastTimeUs = Math.max(loggedTimeUs.getAsLong(), wallTimeUs + 1_000 > slewedUs ? wallTimeUs : slewedUs);
+        lastTimeUs = rules.getNextClusterTimeUs(loggedTimeUs.getAsLong(), wallTimeUs + 1_000 > slewedUs ? wallTimeUs : slewedUs);
         lastCallMs = nowMs;
         return lastTimeUs;
     }

@@ -42,7 +42,7 @@ public record LeaderContext(
                 state.getActionCount(),
                 reports,
                 liveness,
-                new ClusterClock(env.scheduler(), replica, state::getTimeUs),
+                new ClusterClock(env.scheduler(), rules, replica, state::getTimeUs),
                 new IntRBTreeSet());
     }
 

@@ -160,7 +160,7 @@ public final class ClusterState implements CoordinatorView {
     public ActionResult applyAction(long index, long term, CoordinatorEntry entry, int ordinal) {
         CoordinatorAction action = entry.getActions(ordinal);
         context.hitProbeIf(
-                action.hasBeginTerm() && entry.getWallTimeUs() <= context.timeUs,
+                action.hasBeginTerm() && entry.getWallTimeUs() <= context.timeUs + 1,
                 CoordinatorProbe.WALL_CLOCK_BEHIND_CLUSTER_TIME);
         context.term = term;
         context.clockOffsetUs = entry.getClockOffsetUs();
