@@ -76,6 +76,6 @@ with each attempt, and a stall inflates its latency estimate. So lowering only t
 
 Servers now use twice the coordinators' times, 100 and 700 ms, and learn no gaps. A client that has not heard a leader for 200 ms asks the other replicas
 to tell it when they lead, and then moves its operations. The first version polled them with an `EXISTS` every 50 ms, which sent 16 to 72 probes for each write on a slow link. Capping the attempts' timeouts instead would resend whole values to an overloaded server.
-The two changes were not measured apart.
+The two changes were not measured apart, and the table is from the polling version. On real processes of a busy machine, the same sequence gave 8 `UNKNOWN` before, and now no error and at most 0.75 s.
 
 The costs are half as many heartbeats again, and an election after every pause above 700 ms. That election takes milliseconds, so it is cheaper than waiting.
