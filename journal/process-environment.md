@@ -26,6 +26,7 @@ With a `noexec` temporary directory Netty could not load epoll, and the router f
 | Extract into the data directory | It may be `noexec` too, and a node must restart on a full disk. |
 | **Ship the libraries unpacked** | Chosen. The installation is executable, because the launcher runs from it. A node without epoll exits with code 2. |
 
+With extraction made impossible and a paused but otherwise idle router, version 0.3.0 undid 12 of 320 writes, and the unpacked libraries none.
 Clients keep the NIO fallback, since they detect no closes. The AArch64 libraries have not been run.
 
 ## File descriptors
@@ -40,7 +41,8 @@ connections on each of the three ports, 300 of 300 writes of 1 MB succeeded.
 ## Refused Java clients
 
 A client sends operations right behind its hello, so a closed connection left its writes `UNKNOWN`. Reporting them as unsent in the client would not help released clients.
-So the node answers a client of another version, or one past the limit, with a refusal for each operation.
+So the node answers a client of another version, or one past the limit, with a refusal for each operation. A client of version 0.3.0 then gets `INVALID`, and logs both
+versions. Its first write still ended `UNKNOWN` in a trial, because a cold attempt timed out after 200 ms. Newer clients count such a late refusal.
 
 ## Ports
 

@@ -71,13 +71,17 @@ class RestartBesideDeadNodeTest {
     }
 
     private void waitUntilHealthy() {
-        TestCluster.waitUntil("the cluster is healthy", () -> cluster.runCli("health").exitCode() == 0);
+        TestCluster.waitUntil(
+                "the cluster is healthy", () -> cluster.runCli("health").exitCode() == 0);
     }
 
     private void replaceValue(String expected, String value) {
         try (ShardfenceClient client =
                 ShardfenceClient.connect(cluster.getLocalCluster().getClusterFile(), Duration.ofMinutes(2))) {
-            assertThat(client.get(KEY).join().map(bytes -> new String(bytes, UTF_8)).orElse(null))
+            assertThat(client.get(KEY)
+                            .join()
+                            .map(bytes -> new String(bytes, UTF_8))
+                            .orElse(null))
                     .isEqualTo(expected);
             client.set(KEY, value.getBytes(UTF_8)).join();
         }

@@ -1,9 +1,9 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.RaftRevocation;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.RaftHardState;
+import io.shardfence.protocol.wire.RaftRevocation;
 import java.util.List;
 
 /** What a replica must remember apart from its log. */

@@ -1,12 +1,12 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.RaftRevocation;
-import io.shardfence.protocol.wire.RaftMembership;
-import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftRecoveryReply;
 import io.shardfence.protocol.wire.RaftRecoveryRequest;
+import io.shardfence.protocol.wire.RaftRevocation;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -108,7 +108,9 @@ final class Recovery {
      * because that voter would not learn of the next start.
      */
     void saveShutdownToken(long token) {
-        if ((isComplete() || (isResuming() && hasGrantedToken())) && !group.snapshotReceiver.needsSnapshot() && group.getVoters().stream().noneMatch(group.state.incarnations::isRevoked)) {
+        if ((isComplete() || (isResuming() && hasGrantedToken()))
+                && !group.snapshotReceiver.needsSnapshot()
+                && group.getVoters().stream().noneMatch(group.state.incarnations::isRevoked)) {
             group.state.shutdownToken = token;
             group.saveState();
         }
@@ -157,7 +159,9 @@ final class Recovery {
                 .addAllMissingNodes(getMissingNodes())
                 .setCatchingUp(hasEnoughAnswers() && group.getLeader() != 0);
         Map<Integer, RaftRecoveryReply> disks = new TreeMap<>(answers);
-        disks.put(host.nodeId, describeOwnLog().toBuilder().setDiskStatus(getDiskStatus()).build());
+        disks.put(
+                host.nodeId,
+                describeOwnLog().toBuilder().setDiskStatus(getDiskStatus()).build());
         disks.keySet().removeIf(this::hasEmptyDisk);
         disks.forEach((node, disk) -> waiting.addDisksBuilder()
                 .setNode(node)
@@ -221,7 +225,11 @@ final class Recovery {
             return;
         }
         RaftRecoveryReply.Builder reply = (group.state.initialized ? describeOwnLog() : findBest(List.of(floor)))
-                .toBuilder().setCommitted(getKnownCommit()).setRequestId(request.getRequestId()).setRevocation(group.state.revocation).setDiskStatus(getDiskStatus());
+                .toBuilder()
+                        .setCommitted(getKnownCommit())
+                        .setRequestId(request.getRequestId())
+                        .setRevocation(group.state.revocation)
+                        .setDiskStatus(getDiskStatus());
         group.saveState(() -> {
             unansweredPeers.remove(peer);
             group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryReply(reply));

@@ -50,7 +50,8 @@ final class Revocation {
             group.saveState();
             RaftRevocation.Builder reply =
                     RaftRevocation.newBuilder().setNode(node).setIncarnation(group.state.incarnations.get(node));
-            group.send(leader, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationReply(reply));
+            group.send(
+                    leader, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationReply(reply));
         }
     }
 
@@ -78,7 +79,11 @@ final class Revocation {
 
     void saveProof(RaftRevocation proof) {
         if (!proof.equals(group.state.revocation)) {
-            LOG.info("node {} no longer needs node {} for a recovery of group {}", host.nodeId, proof.getNode(), group.id);
+            LOG.info(
+                    "node {} no longer needs node {} for a recovery of group {}",
+                    host.nodeId,
+                    proof.getNode(),
+                    group.id);
             group.state.revocation = proof;
             group.saveState();
         }

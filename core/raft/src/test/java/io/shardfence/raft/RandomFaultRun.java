@@ -82,7 +82,8 @@ final class RandomFaultRun {
                 node.process.defer(() -> node.host.sealReplicas(() -> {
                     oldDisks.put(node.id, node.disk.copy());
                     node.process.crash();
-                    cluster.scheduler.schedule(random.nextInt(1_000), () -> startNode(node.id, cluster.getNode(node.id).disk));
+                    cluster.scheduler.schedule(
+                            random.nextInt(1_000), () -> startNode(node.id, cluster.getNode(node.id).disk));
                 }));
             case 2 -> {
                 node.process.crash();

@@ -24,8 +24,9 @@ class RandomFaultTest {
             probes.addAll(runSeed(seed).probeCounts.keySet());
             probes.addAll(runSeed(seed, 0, true).probeCounts.keySet());
             if (seed % SLOW_STORE_SEED_INTERVAL == 0) {
-                probes.addAll(
-                        runSeed(seed, SLOW_STORE_WRITE_COST_US, false).probeCounts.keySet());
+                probes.addAll(runSeed(seed, SLOW_STORE_WRITE_COST_US, false)
+                        .probeCounts
+                        .keySet());
             }
         }
 
@@ -70,8 +71,8 @@ class RandomFaultTest {
             run.run();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(
-                    "seed " + seed + " with storeWriteCostUs " + storeWriteCostUs + " and hasRestartFaults " + hasRestartFaults + " failed at "
-                            + run.cluster.scheduler.getNowMs() + " ms",
+                    "seed " + seed + " with storeWriteCostUs " + storeWriteCostUs + " and hasRestartFaults "
+                            + hasRestartFaults + " failed at " + run.cluster.scheduler.getNowMs() + " ms",
                     e);
         }
         return run.cluster;

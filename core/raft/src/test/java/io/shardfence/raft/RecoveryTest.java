@@ -1,12 +1,12 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.DiskStatus;
-import io.shardfence.protocol.wire.DiskEvidence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.DiskEvidence;
+import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
@@ -42,8 +42,15 @@ class RecoveryTest {
                         .addMissingNodes(1)
                         .addSilentNodes(1)
                         .setTrustResumes(true)
-                        .addDisks(DiskEvidence.newBuilder().setNode(2).setLastIndex(3).setLastTerm(2))
-                        .addDisks(DiskEvidence.newBuilder().setNode(3).setLastIndex(3).setLastTerm(2).setStatus(DiskStatus.DISK_STATUS_RECOVERED))
+                        .addDisks(DiskEvidence.newBuilder()
+                                .setNode(2)
+                                .setLastIndex(3)
+                                .setLastTerm(2))
+                        .addDisks(DiskEvidence.newBuilder()
+                                .setNode(3)
+                                .setLastIndex(3)
+                                .setLastTerm(2)
+                                .setStatus(DiskStatus.DISK_STATUS_RECOVERED))
                         .build());
 
         cluster.restartNode(1);

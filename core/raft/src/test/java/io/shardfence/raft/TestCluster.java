@@ -1,6 +1,5 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.TokenRedemption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
@@ -10,6 +9,7 @@ import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -163,7 +163,9 @@ final class TestCluster implements Tracer {
         ShutdownTokens tokens = getNode(id).host.getShutdownTokens();
         for (TokenRedemption request : tokens.listRequests()) {
             long startId = startIdsByToken.computeIfAbsent(request.getToken(), token -> request.getStartId());
-            tokens.onReply(request.toBuilder().setGranted(startId == request.getStartId()).build());
+            tokens.onReply(request.toBuilder()
+                    .setGranted(startId == request.getStartId())
+                    .build());
         }
     }
 

@@ -299,6 +299,9 @@ final class DataOperations {
         } else if (current) {
             operation.node = LeaderCache.NO_NODE;
             onRefusal(peer, operation, result, nowMs);
+        } else if (!result.getReason().isEmpty()) {
+            // The transport refuses each attempt once, and before the shard sees it.
+            operation.ambiguousAttemptCount--;
         }
     }
 
@@ -342,8 +345,15 @@ final class DataOperations {
             case RESULT_CODE_OVERLOADED -> onOverload(operation, result, nowMs);
             case RESULT_CODE_RESTORE_FENCE ->
                 failOperation(operation, Status.UNAVAILABLE, Restores.describeRefusal(restoreToken));
-            case RESULT_CODE_INVALID ->
-                failOperation(operation, Status.INVALID, getCause(result, "refused the request as invalid"));
+            case RESULT_CODE_INVALID -> {
+                String cause = getCause(result, "refused the request as invalid");
+                if (operation.mayBeApplied() && !result.getReason().isEmpty()) {
+                    // The refusals of the attempts that timed out may still arrive.
+                    retryOperation(operation, cause, PeerHealth.MIN_SILENCE_TIMEOUT_MS, nowMs);
+                } else {
+                    failOperation(operation, Status.INVALID, cause);
+                }
+            }
             default -> {
                 operation.ambiguousAttemptCount++;
                 failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);

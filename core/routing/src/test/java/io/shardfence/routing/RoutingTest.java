@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_INVALID;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_NOT_LEADER;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_NOT_OWNER;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OK;
@@ -166,6 +167,19 @@ class RoutingTest {
 
         assertThat(cluster.takeOperation().node()).isEqualTo(5);
         assertThat(cluster.scheduler.getNowMs()).isLessThan(250);
+    }
+
+    @Test
+    void lateRefusalOfTheClientsVersionIsADefiniteError() {
+        cluster.operationListener = sent -> cluster.scheduler.schedule(
+                sent.node() == 4 ? 500 : 2,
+                () -> cluster.sendResult(
+                        sent, createResult(RESULT_CODE_INVALID).setReason("another protocol version")));
+        cluster.writeKey("key");
+
+        DataResult result = cluster.waitForResult();
+        assertThat(result.status()).isEqualTo(DataResult.Status.INVALID);
+        assertThat(result.reason()).contains("another protocol version");
     }
 
     @Test

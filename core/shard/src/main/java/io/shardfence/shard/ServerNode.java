@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.BackupWorkers;
@@ -33,6 +32,7 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
+import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
@@ -362,7 +362,10 @@ public final class ServerNode implements Endpoint {
         transferControl.leaseJobBudgets(getShardViews());
         List<String> savedFiles = server.savedRows().listFiles();
         for (TokenRedemption request : raftHost.getShutdownTokens().listRequests()) {
-            server.directory().getCoordinators().forEach(node -> server.send(node, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(request)));
+            server.directory()
+                    .getCoordinators()
+                    .forEach(node -> server.send(
+                            node, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(request)));
         }
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()

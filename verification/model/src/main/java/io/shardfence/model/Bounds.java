@@ -45,7 +45,9 @@ enum Bounds {
             "hasRemovedVoter = true; changesMembership = true; maxProposals = 2; maxRestarts = 2; maxTerm = 2;"
                     + " maxCampaigns = 1; campaigners = 6"),
     REVOCATION(RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; maxTerm = 2"),
-    REVOKED_VOTER_RETURNS(RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; maxTerm = 2; maxRestarts = 2; maxProposals = 0; maxCampaigns = 2"),
+    REVOKED_VOTER_RETURNS(
+            RECOVERY_WITH_FOUR_NODES,
+            "revokesVoter = true; maxTerm = 2; maxRestarts = 2; maxProposals = 0; maxCampaigns = 2"),
     SHUTDOWN_TOKEN(RECOVERY_WITH_FOUR_NODES, "shutsDownCleanly = true; maxTerm = 2"),
     LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
     REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true"),
@@ -67,8 +69,11 @@ enum Bounds {
     DEEP_TWO_RESTARTS(RECOVERY_WITH_FOUR_NODES, "maxRestarts = 2; maxTerm = 3"),
     DEEP_MEMBERSHIP(
             RECOVERY_WITH_FOUR_NODES, "changesMembership = true; maxProposals = 2; maxTerm = 3; maxCampaigns = 2"),
-    DEEP_REVOCATION(RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; maxTerm = 2; maxRestarts = 3; maxProposals = 0; maxCampaigns = 2"),
-    DEEP_TOKEN_AND_REVOCATION(RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; shutsDownCleanly = true; maxTerm = 2; maxCampaigns = 1"),
+    DEEP_REVOCATION(
+            RECOVERY_WITH_FOUR_NODES,
+            "revokesVoter = true; maxTerm = 2; maxRestarts = 3; maxProposals = 0; maxCampaigns = 2"),
+    DEEP_TOKEN_AND_REVOCATION(
+            RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; shutsDownCleanly = true; maxTerm = 2; maxCampaigns = 1"),
     DEEP_LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 1; maxIndex = 3; maxCrashes = 0"),
     DEEP_FILES(TABLES, "missedFileCount = 1; crashCount = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),

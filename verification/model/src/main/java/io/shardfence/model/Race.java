@@ -43,10 +43,17 @@ public enum Race implements KnownRace {
             Bounds.REPLICA_REPLACEMENT, "CommittedEntrySurvives", "Recovery ignores a newer membership in an answer."),
     REPORTED_COMMIT_IGNORED(
             Bounds.REMOVED_VOTER, "CommittedEntrySurvives", "Recovery ignores the commits that answers report."),
-    REVOCATION_PRECEDES_ENTRIES(Bounds.REVOCATION, "CommittedEntrySurvives", "A follower gets a revocation's proof while it lacks entries."),
-    REVOCATION_OUTLIVES_RETURN(Bounds.REVOKED_VOTER_RETURNS, "OneLeaderPerTerm", "The proof holds after the revoked voter has recovered."),
+    REVOCATION_PRECEDES_ENTRIES(
+            Bounds.REVOCATION,
+            "CommittedEntrySurvives",
+            "A follower gets a revocation's proof while it lacks entries."),
+    REVOCATION_OUTLIVES_RETURN(
+            Bounds.REVOKED_VOTER_RETURNS, "OneLeaderPerTerm", "The proof holds after the revoked voter has recovered."),
     TOKEN_IS_REUSABLE(Bounds.SHUTDOWN_TOKEN, "CommittedEntrySurvives", "A shutdown token is granted twice."),
-    TOKEN_IGNORES_LATER_START(Bounds.SHUTDOWN_TOKEN, "CommittedEntrySurvives", "A token resumes an incarnation that a peer knows to be obsolete."),
+    TOKEN_IGNORES_LATER_START(
+            Bounds.SHUTDOWN_TOKEN,
+            "CommittedEntrySurvives",
+            "A token resumes an incarnation that a peer knows to be obsolete."),
     DISCARD_WITHOUT_OFFER(
             Bounds.REQUESTED_REBUILDS, "StateIsRecoverable", "A request for a rebuild discards the state at once."),
     EQUAL_STATE_SUFFICES(

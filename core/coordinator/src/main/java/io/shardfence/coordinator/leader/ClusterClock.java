@@ -47,7 +47,8 @@ public final class ClusterClock {
         long slewedUs = lastTimeUs + (nowMs - lastCallMs) * SLEWED_US_PER_MS;
         long wallTimeUs = getTrustedTimeUs(nowMs);
         // The monotonic clock has whole milliseconds, so a smaller lead is rounding.
-        lastTimeUs = rules.getNextClusterTimeUs(loggedTimeUs.getAsLong(), wallTimeUs + 1_000 > slewedUs ? wallTimeUs : slewedUs);
+        lastTimeUs = rules.getNextClusterTimeUs(
+                loggedTimeUs.getAsLong(), wallTimeUs + 1_000 > slewedUs ? wallTimeUs : slewedUs);
         lastCallMs = nowMs;
         return lastTimeUs;
     }

@@ -1,19 +1,19 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.env.Lane;
-import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BeginTerm;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -175,7 +175,9 @@ public final class Leader implements StateListener {
 
     public void redeemToken(int node, TokenRedemption request) {
         proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {
-            Envelope reply = Envelope.newBuilder().setTokenRedemption(request.toBuilder().setGranted(result.accepted())).build();
+            Envelope reply = Envelope.newBuilder()
+                    .setTokenRedemption(request.toBuilder().setGranted(result.accepted()))
+                    .build();
             context.env().network().send(node, Lane.CONTROL, reply);
         });
     }

@@ -12,7 +12,11 @@ final class TokenRedemptions {
         byte[] key = StoreKeys.SHUTDOWN_TOKEN.createKey(request.getToken());
         byte[] startId = store.get(key);
         if (startId == null) {
-            store.put(key, ByteBuffer.allocate(Long.BYTES).putLong(request.getStartId()).array());
+            store.put(
+                    key,
+                    ByteBuffer.allocate(Long.BYTES)
+                            .putLong(request.getStartId())
+                            .array());
         }
         return startId == null || ByteBuffer.wrap(startId).getLong() == request.getStartId();
     }

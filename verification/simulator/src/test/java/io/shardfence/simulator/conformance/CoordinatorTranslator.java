@@ -78,7 +78,13 @@ final class CoordinatorTranslator {
             // Pausing a job aborts its moves, which the model allows at any time.
             case CONFIGURE, DROP_COPY -> addAbortMoves(effects);
             // The model has no state for these.
-            case BEGIN_TERM, MARK_CAUGHT_UP, RECORD_STALL, RECORD_COPY_RATE, RECORD_TIME, REDEEM_TOKEN, UPDATE_TOPOLOGY -> {}
+            case BEGIN_TERM,
+                    MARK_CAUGHT_UP,
+                    RECORD_STALL,
+                    RECORD_COPY_RATE,
+                    RECORD_TIME,
+                    REDEEM_TOKEN,
+                    UPDATE_TOPOLOGY -> {}
             case MARK_ROLLBACK -> throw new IllegalArgumentException("the model's log never loses a committed entry");
             case KIND_NOT_SET -> throw new IllegalArgumentException("action has no kind: " + action);
         }
