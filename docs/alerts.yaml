@@ -14,7 +14,7 @@ groups:
       - alert: ShardfenceBackupOverdue
         expr: max(shardfence_backup_age_seconds) > 36 * 3600
         annotations:
-          summary: The newest finished backup is over 36 hours old. The metric exists from the first backup on.
+          summary: The newest finished backup is over 36 hours old, or there is none.
       - alert: ShardfenceNoCoordinatorLeader
         expr: absent(shardfence_term)
         for: 1m

@@ -31,7 +31,9 @@ A resumed backup is older than the command that resumes it, so that command also
 
 ## Libraries
 
-- aircompressor's Zstandard, because zstd-jni extracts a library into the temporary directory, which may be `noexec`. Each blob is decoded once before its upload.
+- zstd-jni at level 1. The first version used aircompressor, which is pure Java, to avoid a library in a temporary directory that may be `noexec`. But one thread
+  uploads a shard, and for each second of its CPU time aircompressor managed 84 MB of JSON payments, 170 of Base64 and 599 of random bytes. zstd-jni manages 420, 1,232
+  and 4,270, at no worse ratios (0.23 against 0.25 for the JSON). Its library is unpacked into `lib/native`. Each blob is decoded once before its upload.
 - The AWS SDK with the JDK's HTTP connection. SeaweedFS 4.18 refused its default upload ("The Content-Md5 you specified is not valid"). Without the trailing
   checksum, and with Content-MD5, it works. No other S3 server was tried.
 
@@ -45,7 +47,7 @@ worse. Operations now back off and keep their share of the window, and fail only
 
 ## Figures
 
-One run on a busy machine with data in memory: 4 servers, a million rows of 1,000 Base64 characters, one writer. Not a benchmark.
+With aircompressor, one run on a busy machine with data in memory: 4 servers, a million rows of 1,000 Base64 characters, one writer. Not a benchmark.
 
 | Step | Time | Result |
 |---|---|---|

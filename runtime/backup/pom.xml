@@ -17,11 +17,10 @@
       <artifactId>shardfence-api</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Zstandard in Java. zstd-jni would need an executable temporary directory. -->
     <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>2.0.3</version>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-28</version>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

@@ -43,7 +43,7 @@
         <include>org.bouncycastle:*</include>
       </includes>
     </dependencySet>
-    <!-- Netty and JNA would extract these to the temporary directory at each start, which may be full or mounted noexec. -->
+    <!-- Netty, JNA and zstd-jni would extract these to the temporary directory at each start, which may be full or mounted noexec. -->
     <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
       <scope>runtime</scope>
@@ -51,6 +51,7 @@
         <include>io.netty:netty-transport-native-epoll</include>
         <include>io.netty:netty-tcnative-boringssl-static</include>
         <include>net.java.dev.jna:jna</include>
+        <include>com.github.luben:zstd-jni</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
@@ -58,6 +59,8 @@
           <include>META-INF/native/*.so</include>
           <include>com/sun/jna/linux-x86-64/*.so</include>
           <include>com/sun/jna/linux-aarch64/*.so</include>
+          <include>linux/amd64/*.so</include>
+          <include>linux/aarch64/*.so</include>
         </includes>
       </unpackOptions>
     </dependencySet>

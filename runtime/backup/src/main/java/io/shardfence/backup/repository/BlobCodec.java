@@ -1,11 +1,11 @@
 package io.shardfence.backup.repository;
 
+import com.google.protobuf.UnsafeByteOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.airlift.compress.MalformedInputException;
-import io.airlift.compress.zstd.ZstdCompressor;
-import io.airlift.compress.zstd.ZstdDecompressor;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -23,7 +23,8 @@ final class BlobCodec {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final ThreadLocal<ZstdDecompressor> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressor::new);
+/** See journal/backup-repository.md for its speed and ratio. */
+private static final int ZSTD_LEVEL = 1;
 
     private final ByteString key;
 
@@ -43,26 +44,18 @@ final class BlobCodec {
     }
 
     ByteString encodeBlob(byte[] message, String file, long offset) {
-        ZstdCompressor compressor = new ZstdCompressor();
-        int start = getPayloadOffset();
-        int maxLength = compressor.maxCompressedLength(message.length);
-        byte[] blob = new byte[start + maxLength + TAG_BYTES + Integer.BYTES];
-        ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(message.length);
-        int length = compressor.compress(message, 0, message.length, blob, start, maxLength);
-        if (!key.isEmpty()) {
-            byte[] nonce = new byte[NONCE_BYTES];
-            RANDOM.nextBytes(nonce);
-            buffer.put(nonce);
-            try {
-                length =
-                        createCipher(Cipher.ENCRYPT_MODE, blob, file, offset).doFinal(blob, start, length, blob, start);
-            } catch (GeneralSecurityException e) {
-                throw new IllegalStateException("the JDK lacks AES-256-GCM", e);
-            }
-        }
-        buffer.position(start + length).putInt(computeChecksum(blob, start + length, file));
-        return ByteString.copyFrom(buffer.flip());
-    }
+        byte[] frame = Zstd.compress(message, ZSTD_LEVEL);
+byte[] blob = new byte[getPayloadOffset() + frame.length + (key.isEmpty() ? 0 : TAG_BYTES) + Integer.BYTES];
+ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(message.length);
+if (key.isEmpty()) { buffer.put(frame); } else {
+byte[] nonce = new byte[NONCE_BYTES];
+RANDOM.nextBytes(nonce);
+buffer.put(nonce);
+try { createCipher(Cipher.ENCRYPT_MODE, blob, file, offset).doFinal(ByteBuffer.wrap(frame), buffer); } catch (GeneralSecurityException e) { throw new IllegalStateException("the JDK lacks AES-256-GCM", e); }
+}
+buffer.putInt(computeChecksum(blob, buffer.position(), file));
+return UnsafeByteOperations.unsafeWrap(blob);
+}
 
     /** Overwrites {@code blob}, and throws an exception that names {@code file} unless the blob is intact. */
     byte[] decodeBlob(byte[] blob, String file, long offset) {
@@ -82,9 +75,9 @@ final class BlobCodec {
                     : createCipher(Cipher.DECRYPT_MODE, blob, file, offset)
                             .doFinal(blob, start, end - start, blob, start);
             byte[] message = new byte[ByteBuffer.wrap(blob).getInt(1)];
-            DECOMPRESSORS.get().decompress(blob, start, length, message, 0, message.length);
+            Zstd.decompressByteArray(message, 0, message.length, blob, start, length);
             return message;
-        } catch (GeneralSecurityException | MalformedInputException e) {
+        } catch (GeneralSecurityException | ZstdException e) {
             throw Repository.createDamage(file, "is corrupt in the block at byte " + offset + ": " + e.getMessage());
         }
     }
