@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a blocking task for each input on a few threads. */
@@ -38,17 +39,24 @@ public final class ParallelTasks {
             }
             List<R> results = new ArrayList<>();
             while (results.size() < inputs.size()) {
-                results.add(completions.take().get());
+                results.add(awaitTask(completions.take()));
             }
             return results;
+        } finally {
+            executor.shutdownNow();
+            executor.awaitTermination(CANCEL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Returns the task's result, or rethrows its failure. */
+    public static <R> R awaitTask(Future<R> task) throws IOException, InterruptedException {
+        try {
+            return task.get();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException cause) {
                 throw cause;
             }
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
-        } finally {
-            executor.shutdownNow();
-            executor.awaitTermination(CANCEL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
     }
 }

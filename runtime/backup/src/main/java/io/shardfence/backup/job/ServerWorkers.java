@@ -33,7 +33,7 @@ public final class ServerWorkers implements BackupWorkers {
     static final int THREAD_COUNT = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(ServerWorkers.class);
-    /** Each thread holds one file in memory. */
+    /** Each upload holds up to three files in memory. */
     private static final int MAX_FILE_BYTES = 32 << 20;
 
     private static final int ROWS_PER_REPORT = 4_096;

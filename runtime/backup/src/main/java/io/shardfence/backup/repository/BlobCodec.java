@@ -1,11 +1,11 @@
 package io.shardfence.backup.repository;
 
-import com.google.protobuf.UnsafeByteOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -23,8 +23,8 @@ final class BlobCodec {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
-/** See journal/backup-repository.md for its speed and ratio. */
-private static final int ZSTD_LEVEL = 1;
+    /** See journal/backup-repository.md for its speed and ratio. */
+    private static final int ZSTD_LEVEL = 1;
 
     private final ByteString key;
 
@@ -45,17 +45,23 @@ private static final int ZSTD_LEVEL = 1;
 
     ByteString encodeBlob(byte[] message, String file, long offset) {
         byte[] frame = Zstd.compress(message, ZSTD_LEVEL);
-byte[] blob = new byte[getPayloadOffset() + frame.length + (key.isEmpty() ? 0 : TAG_BYTES) + Integer.BYTES];
-ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(message.length);
-if (key.isEmpty()) { buffer.put(frame); } else {
-byte[] nonce = new byte[NONCE_BYTES];
-RANDOM.nextBytes(nonce);
-buffer.put(nonce);
-try { createCipher(Cipher.ENCRYPT_MODE, blob, file, offset).doFinal(ByteBuffer.wrap(frame), buffer); } catch (GeneralSecurityException e) { throw new IllegalStateException("the JDK lacks AES-256-GCM", e); }
-}
-buffer.putInt(computeChecksum(blob, buffer.position(), file));
-return UnsafeByteOperations.unsafeWrap(blob);
-}
+        byte[] blob = new byte[getPayloadOffset() + frame.length + (key.isEmpty() ? 0 : TAG_BYTES) + Integer.BYTES];
+        ByteBuffer buffer = ByteBuffer.wrap(blob).put(VERSION).putInt(message.length);
+        if (key.isEmpty()) {
+            buffer.put(frame);
+        } else {
+            byte[] nonce = new byte[NONCE_BYTES];
+            RANDOM.nextBytes(nonce);
+            buffer.put(nonce);
+            try {
+                createCipher(Cipher.ENCRYPT_MODE, blob, file, offset).doFinal(ByteBuffer.wrap(frame), buffer);
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException("the JDK lacks AES-256-GCM", e);
+            }
+        }
+        buffer.putInt(computeChecksum(blob, buffer.position(), file));
+        return UnsafeByteOperations.unsafeWrap(blob);
+    }
 
     /** Overwrites {@code blob}, and throws an exception that names {@code file} unless the blob is intact. */
     byte[] decodeBlob(byte[] blob, String file, long offset) {

@@ -1,6 +1,7 @@
 package io.shardfence.backup.repository;
 
 import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
@@ -15,7 +16,11 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.RowList;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,9 @@ public final class PartWriter {
     /** Bounds a block of tiny rows. */
     private static final int ROW_OVERHEAD_BYTES = 16;
 
+    /** One connection to S3 is slower than a disk. Each pending file is in memory. */
+    private static final int MAX_PENDING_FILE_COUNT = 2;
+
     private final Repository repository;
     private final String backupId;
     private final CutSource source;
@@ -37,8 +45,14 @@ public final class PartWriter {
     private final BackupPart.Builder part = BackupPart.newBuilder();
     private final RowList.Builder block = RowList.newBuilder();
     private final BlockIndex.Builder index = BlockIndex.newBuilder();
+    private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
+    private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
     private FileBuffer file;
     private int blockBytes;
+    private long storedRowCount;
+
+    /** {@code progress} is true once this file and all earlier ones are written. */
+    private record PendingFile(Future<?> write, BackupPart progress) {}
 
     /** The reader of {@code source} is called on this thread, and may call back on any. */
     public PartWriter(Repository repository, String backupId, CutSource source, int maxFileBytes) {
@@ -53,8 +67,18 @@ public final class PartWriter {
     /** {@code onPage} receives the rows that are in the repository, and the bytes that this writer has scanned. */
     public void writePart(Consumer<WorkProgress.Builder> onPage) throws IOException, InterruptedException {
         repository.findRecord(getProgressFile(), BackupPart.parser()).ifPresentOrElse(part::mergeFrom, this::addRuns);
+        try {
+            writeRuns(onPage);
+            awaitFiles(0);
+        } finally {
+            writers.shutdownNow();
+        }
+        writeSummary();
+    }
+
+    private void writeRuns(Consumer<WorkProgress.Builder> onPage) throws IOException, InterruptedException {
         long scannedByteCount = 0;
-        long storedRowCount = part.getRowCount();
+        storedRowCount = part.getRowCount();
         for (BackupRun.Builder run : part.getRunsBuilderList()) {
             Future<CutPage> request = run.hasNext() ? requestPage(run, run.getNext()) : null;
             while (request != null) {
@@ -64,14 +88,12 @@ public final class PartWriter {
                 page.rows().get().forEach(this::addRow);
                 if (next == null || file.getContents().size() >= maxFileBytes) {
                     finishFile(run, next);
-                    storedRowCount = part.getRowCount();
                 }
                 scannedByteCount += page.scannedByteCount();
                 onPage.accept(
                         WorkProgress.newBuilder().setRowCount(storedRowCount).setByteCount(scannedByteCount));
             }
         }
-        writeSummary();
     }
 
     private void addRuns() {
@@ -109,22 +131,37 @@ public final class PartWriter {
         }
     }
 
-    private void finishFile(BackupRun.Builder run, @Nullable RowCursor next) throws IOException {
+    private void finishFile(BackupRun.Builder run, @Nullable RowCursor next) throws IOException, InterruptedException {
         finishBlock();
-        if (index.getBlocksCount() > 0) {
-            run.addFiles(BlobSpan.newBuilder()
-                    .setBlob(file.appendBlob(index.build()))
-                    .setFirstPosition(index.getBlocks(0).getFirstPosition())
-                    .setLastPosition(index.getBlocks(index.getBlocksCount() - 1).getLastPosition()));
-            repository.writeFile(file);
-            index.clear();
-            file = createDataFile();
-        }
         if (next == null) {
             run.clearNext();
         } else {
             run.setNext(next);
-            repository.writeRecord(getProgressFile(), part.build());
+        }
+        if (index.getBlocksCount() == 0) {
+            return;
+        }
+        run.addFiles(BlobSpan.newBuilder()
+                .setBlob(file.appendBlob(index.build()))
+                .setFirstPosition(index.getBlocks(0).getFirstPosition())
+                .setLastPosition(index.getBlocks(index.getBlocksCount() - 1).getLastPosition()));
+        awaitFiles(MAX_PENDING_FILE_COUNT - 1);
+        FileBuffer finished = file;
+        Future<?> write = writers.submit(() -> {
+            repository.writeFile(finished);
+            return null;
+        });
+        pendingFiles.add(new PendingFile(write, part.build()));
+        index.clear();
+        file = createDataFile();
+    }
+
+    private void awaitFiles(int remainingCount) throws IOException, InterruptedException {
+        while (pendingFiles.size() > remainingCount) {
+            PendingFile oldest = pendingFiles.remove();
+            ParallelTasks.awaitTask(oldest.write());
+            repository.writeRecord(getProgressFile(), oldest.progress());
+            storedRowCount = oldest.progress().getRowCount();
         }
     }
 

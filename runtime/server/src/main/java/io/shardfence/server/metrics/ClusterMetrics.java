@@ -32,7 +32,10 @@ public final class ClusterMetrics {
         metrics.addGauge("moves_in_flight", "Moves that hold a slot.", status.getMovesInFlight());
         metrics.addCounter("moves_committed", "Moves committed.", (double) status.getMovesCommitted());
         metrics.addCounter("moved_bytes", "Bytes of committed moves.", (double) status.getBytesMoved());
-        metrics.addGauge("backup_age_seconds", "Time since the cut of the last backup that finished, or since 1970 if none has.", Math.max(0, status.getTimeUs() - status.getLastBackup().getTimeUs()) / 1e6);
+        metrics.addGauge(
+                "backup_age_seconds",
+                "Time since the cut of the last backup that finished, or since 1970 if none has.",
+                Math.max(0, status.getTimeUs() - status.getLastBackup().getTimeUs()) / 1e6);
         addScrubMetrics(metrics, status.getScrub(), status.getTimeUs());
         metrics.addGauge(
                 "clock_offset_seconds",
