@@ -69,7 +69,7 @@ public enum Race implements KnownRace {
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "A replica without state counts as flushed."),
     REBUILD_ENDS_AT_OFFER(
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "An emptied disk counts as caught up without a state."),
-    ENTRY_WAITS_FOR_FILE(Bounds.MISSED_FILES, "ReplicasCatchUp", "A replica that lacks a table file stops applying."),
+    ENTRY_WAITS_FOR_FILE(Bounds.FULL_RECIPIENT, "ReplicasCatchUp", "A replica that lacks a table file stops applying."),
     REPLAY_IGNORES_STORED_ROWS(
             Bounds.REPLAYED_FILES, "ReplicasCatchUp", "A replayed batch is a gap although its file was ingested."),
     REPORT_BEFORE_INGESTION(
