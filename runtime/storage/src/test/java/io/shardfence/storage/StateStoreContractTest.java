@@ -162,7 +162,7 @@ class StateStoreContractTest {
             store.deleteRange(target.start(), target.end());
             waitForResult(binding, onDurable -> store.flush(() -> onDurable.accept(true)));
 
-            store.ingestTable(export.table().getId());
+            store.ingestTable(LocalTransfer.receiveExport(store, export));
             waitForResult(binding, onDurable -> store.awaitIngestions(() -> onDurable.accept(true)));
 
             List<byte[]> values = new ArrayList<>();
