@@ -51,7 +51,7 @@ believing a `NO_SPACE` reply of a member that is alive and unreachable; that rep
 |---|---|---|---|
 | First version | 51 | About 13 | 2.8 |
 | Deferred [reclamation](space-reclamation.md) and a chain that varies with the file, measured together | 80 | 7 | 1.9 |
-| The [pacer's](pacer.md) window no longer collapses | 76 | 53 to 69 | 1.8 |
+| The [pacer's](latency-driven-pacer.md) window no longer collapses | 76 | 53 to 69 | 1.8 |
 
 These are single runs. The last two were on a cluster with rows that the driver did not count, left by a killed run, so their rates are up to 15% too low.
 That was first mistaken for discarded files. Without users the recipients peak at the link's 150 MiB/s; the mean is lost in the tail, where one pair of shards

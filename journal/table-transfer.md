@@ -1,5 +1,7 @@
 # Table files are pulled in pieces, on their own thread, with direct I/O
 
+The pull protocol stands. The threads, the exports and the verification have [changed since](pacer.md); `TransferBenchmark` is in commit e40c0ae.
+
 ## Problem
 
 A recipient should take 165 MiB/s on 4 cores and relay two thirds of it, at under 5 CPU-seconds a GiB, without delaying the

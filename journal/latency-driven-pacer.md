@@ -1,5 +1,7 @@
 # One pacer, driven by an error budget on users' latency
 
+**Replaced** by [pacer.md](pacer.md). This is the design of 0.3.0; its code and its queueing model are in commit e40c0ae.
+
 ## Problem
 
 Background work must use 60% of the hardware while the p99 of writes stays within 1.5 times its value without that work (2 times in the worst 5 s).
