@@ -15,8 +15,8 @@ final class DiskController {
 
     private static final int HISTORY_INTERVAL_COUNT = 30;
 
-    /** The slowest operation of an interval may be this many budgets late. Few writes wait for that one. */
-    private static final int MAX_DELAY_IN_BUDGETS = 4;
+    /** The longest wait for a processor is remembered for about two seconds. */
+private static final double SCHEDULING_DELAY_DECAY = 0.95;
 
     /** The share of a saturated disk's throughput that bulk I/O keeps. */
     private static final double CUT_FACTOR = 0.8;
@@ -36,7 +36,7 @@ final class DiskController {
 
     private long minDurationUs = Long.MAX_VALUE;
     private long maxDurationUs;
-    private int delayedIntervalCount;
+    private long schedulingDelayUs; private volatile boolean hasBulkWork; private int delayedIntervalCount;
 
     private double cutBytesPerSecond = Double.POSITIVE_INFINITY;
     private long cutTimeMs;
@@ -54,15 +54,22 @@ final class DiskController {
         maxDurationUs = Math.max(maxDurationUs, durationUs);
     }
 
-    long getCutCount() {
+    /** Records how long a thread waited for a processor. Any thread may call it. */
+synchronized void recordSchedulingDelay(long delayUs) { schedulingDelayUs = Math.max(schedulingDelayUs, delayUs); }
+
+boolean hasBulkWork() { return hasBulkWork; }
+
+long getCutCount() {
         return cutCount;
     }
 
     /** Ends an interval. */
     void adjustRate(long budgetUs) {
         Counters now = readCounters();
-        long delayUs = takeLongestDelayUs(now.timeMs);
-        delayedIntervalCount = delayUs / MAX_DELAY_IN_BUDGETS > budgetUs ? delayedIntervalCount + 1 : 0;
+        hasBulkWork = now.computeThroughputSince(history.get(0)) >= MIN_BYTES_PER_SECOND / 16;
+long delayUs = takeLongestDelayUs(now.timeMs);
+        // The operations behind a stall wait for half of it on average.
+delayedIntervalCount = delayUs / 2 > budgetUs ? delayedIntervalCount + 1 : 0;
         if (delayedIntervalCount >= SATURATED_INTERVAL_COUNT) {
             cutRate(CUT_FACTOR * estimateCapacity(now), now.timeMs);
             delayedIntervalCount = 0;
@@ -94,9 +101,10 @@ final class DiskController {
         }
     }
 
-    /** A delay is what an operation takes beyond the fastest recent one. */
+    /** A delay is what an operation takes beyond the fastest recent one, unless a wait for a processor explains it. */
     private synchronized long takeLongestDelayUs(long nowMs) {
-        long delayUs = Math.max(0, maxDurationUs - recentDurationsUs.addValue(minDurationUs, nowMs));
+        long delayUs = Math.max(0, maxDurationUs - recentDurationsUs.addValue(minDurationUs, nowMs)) - schedulingDelayUs;
+schedulingDelayUs = (long) (SCHEDULING_DELAY_DECAY * schedulingDelayUs);
         minDurationUs = Long.MAX_VALUE;
         maxDurationUs = 0;
         return delayUs;

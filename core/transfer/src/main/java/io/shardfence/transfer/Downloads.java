@@ -31,11 +31,10 @@ final class Downloads {
     volatile long corruptFileCount;
     volatile long receivedByteCount;
 
-    /** Whether this thread waits for a processor, which looks like a slow link from here. */
-    boolean lacksProcessor;
+    
 
     private final TransferContext context;
-    private final LongConsumer fileListener;
+    private final ProcessorProbe processor; private final LongConsumer fileListener;
     private final DeferredTask requestTask;
     private final Map<Long, Download> downloads = new LinkedHashMap<>();
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
@@ -44,7 +43,7 @@ final class Downloads {
     private long timerDueMs = Long.MIN_VALUE;
 
     /** {@code fileListener} receives the id of each file that has grown. */
-    Downloads(TransferContext context, LongConsumer fileListener) {
+    Downloads(TransferContext context, ProcessorProbe processor, LongConsumer fileListener) { this.processor = processor;
         this.context = context;
         this.fileListener = fileListener;
         requestTask = new DeferredTask(context.getScheduler(), this::requestPieces);
@@ -108,7 +107,7 @@ final class Downloads {
         } else if (getPeer(source).holdsRequests) {
             return Fetch.WaitReason.SOURCE;
         }
-        return lacksProcessor ? Fetch.WaitReason.PROCESSOR : Fetch.WaitReason.NETWORK;
+        return processor.isStarved() ? Fetch.WaitReason.PROCESSOR : Fetch.WaitReason.NETWORK;
     }
 
     void appendPiece(IncomingTable file, ByteString piece) {

@@ -17,25 +17,25 @@ import java.util.List;
 public final class TableTransfers {
     private static final long TICK_MS = 100;
 
-    /** A transfer thread whose timers are this late on average waits for a processor. */
-    private static final long STARVED_TIMER_DELAY_US = 1_500;
+    
 
     private final TransferContext context;
     private final TableServer server;
     private final Downloads downloads;
-    private volatile List<TransferStatistics.Wait> waits = List.of();
-    private double smoothedTimerDelayUs;
+    private final ProcessorProbe processor;
+private volatile List<TransferStatistics.Wait> waits = List.of();
+    
 
     public TableTransfers(TransferThread thread, TableFiles files, Pacer pacer) {
         context = new TransferContext(thread, files, pacer);
-        server = new TableServer(context);
-        downloads = new Downloads(context, server::notifyWatchers);
+        processor = new ProcessorProbe(context.getScheduler(), pacer.disk); server = new TableServer(context);
+        downloads = new Downloads(context, processor, server::notifyWatchers);
     }
 
     public void start() {
         context.files().setDiskPacer(context.pacer().disk.pacer);
         context.thread().addEndpoint(new Receiver());
-        context.thread().execute(this::scheduleTick);
+        context.thread().execute(() -> context.getScheduler().repeat(TICK_MS, this::runTick));
     }
 
     /**
@@ -72,18 +72,13 @@ public final class TableTransfers {
         return fetch;
     }
 
-    private void scheduleTick() {
-        long dueUs = context.getNowUs() + TICK_MS * 1000;
-        context.getScheduler().schedule(TICK_MS, () -> {
-            smoothedTimerDelayUs += (context.getNowUs() - dueUs - smoothedTimerDelayUs) / 8;
-            downloads.lacksProcessor = smoothedTimerDelayUs > STARVED_TIMER_DELAY_US;
+    private void runTick() { processor.startIfNeeded();
             server.onTick();
             downloads.onTick();
             waits = downloads.getAll().stream()
                     .map(download -> new TransferStatistics.Wait(download.getWaitReason(), download.getSource()))
                     .toList();
-            scheduleTick();
-        });
+            
     }
 
     private final class Receiver implements Endpoint {
