@@ -16,7 +16,7 @@ final class DiskController {
     private static final int HISTORY_INTERVAL_COUNT = 30;
 
     /** The longest wait for a processor is remembered for about two seconds. */
-private static final double SCHEDULING_DELAY_DECAY = 0.95;
+    private static final double SCHEDULING_DELAY_DECAY = 0.95;
 
     /** The share of a saturated disk's throughput that bulk I/O keeps. */
     private static final double CUT_FACTOR = 0.8;
@@ -36,7 +36,9 @@ private static final double SCHEDULING_DELAY_DECAY = 0.95;
 
     private long minDurationUs = Long.MAX_VALUE;
     private long maxDurationUs;
-    private long schedulingDelayUs; private volatile boolean hasBulkWork; private int delayedIntervalCount;
+    private long schedulingDelayUs;
+    private volatile boolean hasBulkWork;
+    private int delayedIntervalCount;
 
     private double cutBytesPerSecond = Double.POSITIVE_INFINITY;
     private long cutTimeMs;
@@ -55,11 +57,15 @@ private static final double SCHEDULING_DELAY_DECAY = 0.95;
     }
 
     /** Records how long a thread waited for a processor. Any thread may call it. */
-synchronized void recordSchedulingDelay(long delayUs) { schedulingDelayUs = Math.max(schedulingDelayUs, delayUs); }
+    synchronized void recordSchedulingDelay(long delayUs) {
+        schedulingDelayUs = Math.max(schedulingDelayUs, delayUs);
+    }
 
-boolean hasBulkWork() { return hasBulkWork; }
+    boolean hasBulkWork() {
+        return hasBulkWork;
+    }
 
-long getCutCount() {
+    long getCutCount() {
         return cutCount;
     }
 
@@ -67,9 +73,9 @@ long getCutCount() {
     void adjustRate(long budgetUs) {
         Counters now = readCounters();
         hasBulkWork = now.computeThroughputSince(history.get(0)) >= MIN_BYTES_PER_SECOND / 16;
-long delayUs = takeLongestDelayUs(now.timeMs);
+        long delayUs = takeLongestDelayUs(now.timeMs);
         // The operations behind a stall wait for half of it on average.
-delayedIntervalCount = delayUs / 2 > budgetUs ? delayedIntervalCount + 1 : 0;
+        delayedIntervalCount = delayUs / 2 > budgetUs ? delayedIntervalCount + 1 : 0;
         if (delayedIntervalCount >= SATURATED_INTERVAL_COUNT) {
             cutRate(CUT_FACTOR * estimateCapacity(now), now.timeMs);
             delayedIntervalCount = 0;
@@ -103,8 +109,9 @@ delayedIntervalCount = delayUs / 2 > budgetUs ? delayedIntervalCount + 1 : 0;
 
     /** A delay is what an operation takes beyond the fastest recent one, unless a wait for a processor explains it. */
     private synchronized long takeLongestDelayUs(long nowMs) {
-        long delayUs = Math.max(0, maxDurationUs - recentDurationsUs.addValue(minDurationUs, nowMs)) - schedulingDelayUs;
-schedulingDelayUs = (long) (SCHEDULING_DELAY_DECAY * schedulingDelayUs);
+        long delayUs =
+                Math.max(0, maxDurationUs - recentDurationsUs.addValue(minDurationUs, nowMs)) - schedulingDelayUs;
+        schedulingDelayUs = (long) (SCHEDULING_DELAY_DECAY * schedulingDelayUs);
         minDurationUs = Long.MAX_VALUE;
         maxDurationUs = 0;
         return delayUs;

@@ -31,10 +31,9 @@ final class Downloads {
     volatile long corruptFileCount;
     volatile long receivedByteCount;
 
-    
-
     private final TransferContext context;
-    private final ProcessorProbe processor; private final LongConsumer fileListener;
+    private final ProcessorProbe processor;
+    private final LongConsumer fileListener;
     private final DeferredTask requestTask;
     private final Map<Long, Download> downloads = new LinkedHashMap<>();
     private final Map<Integer, Peer> peers = new LinkedHashMap<>();
@@ -43,7 +42,8 @@ final class Downloads {
     private long timerDueMs = Long.MIN_VALUE;
 
     /** {@code fileListener} receives the id of each file that has grown. */
-    Downloads(TransferContext context, ProcessorProbe processor, LongConsumer fileListener) { this.processor = processor;
+    Downloads(TransferContext context, ProcessorProbe processor, LongConsumer fileListener) {
+        this.processor = processor;
         this.context = context;
         this.fileListener = fileListener;
         requestTask = new DeferredTask(context.getScheduler(), this::requestPieces);

@@ -17,18 +17,16 @@ import java.util.List;
 public final class TableTransfers {
     private static final long TICK_MS = 100;
 
-    
-
     private final TransferContext context;
     private final TableServer server;
     private final Downloads downloads;
     private final ProcessorProbe processor;
-private volatile List<TransferStatistics.Wait> waits = List.of();
-    
+    private volatile List<TransferStatistics.Wait> waits = List.of();
 
     public TableTransfers(TransferThread thread, TableFiles files, Pacer pacer) {
         context = new TransferContext(thread, files, pacer);
-        processor = new ProcessorProbe(context.getScheduler(), pacer.disk); server = new TableServer(context);
+        processor = new ProcessorProbe(context.getScheduler(), pacer.disk);
+        server = new TableServer(context);
         downloads = new Downloads(context, processor, server::notifyWatchers);
     }
 
@@ -72,13 +70,13 @@ private volatile List<TransferStatistics.Wait> waits = List.of();
         return fetch;
     }
 
-    private void runTick() { processor.startIfNeeded();
-            server.onTick();
-            downloads.onTick();
-            waits = downloads.getAll().stream()
-                    .map(download -> new TransferStatistics.Wait(download.getWaitReason(), download.getSource()))
-                    .toList();
-            
+    private void runTick() {
+        processor.startIfNeeded();
+        server.onTick();
+        downloads.onTick();
+        waits = downloads.getAll().stream()
+                .map(download -> new TransferStatistics.Wait(download.getWaitReason(), download.getSource()))
+                .toList();
     }
 
     private final class Receiver implements Endpoint {

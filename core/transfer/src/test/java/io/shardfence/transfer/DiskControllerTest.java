@@ -67,12 +67,20 @@ class DiskControllerTest {
         assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(490);
     }
 
-    @Test void waitsForAProcessorCostNothing() { sliceBytes = Long.MAX_VALUE; SplittableRandom random = new SplittableRandom(1);
-scheduler.repeat(10, () -> { pacer.recordLogSync(random.nextLong(35_000)); pacer.disk.recordSchedulingDelay(random.nextLong(30_000)); });
+    @Test
+    void waitsForAProcessorCostNothing() {
+        sliceBytes = Long.MAX_VALUE;
+        SplittableRandom random = new SplittableRandom(1);
+        scheduler.repeat(10, () -> {
+            pacer.recordLogSync(random.nextLong(35_000));
+            pacer.disk.recordSchedulingDelay(random.nextLong(30_000));
+        });
 
-assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(490); }
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(490);
+    }
 
-@Test void largestJobBudgetHoldsUntilItsLeaseEnds() {
+    @Test
+    void largestJobBudgetHoldsUntilItsLeaseEnds() {
         pacer.leaseBudgetUs(20_000);
         pacer.leaseBudgetUs(1_000);
         scheduler.runFor(500);
