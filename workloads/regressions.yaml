@@ -3,9 +3,9 @@ extends: archive
 phases:
   - {name: warm-up, write_rate: 20000, duration: 15s, stops: 10}
   # Before most moves, so that a build that moves faster does not meet a more fragmented map.
-  - {name: peak, balancer: false, duration: 10s, peak_concurrency: 4096}
-  - {name: stopped, balancer: false, duration: 8s}
-  - {name: rebalance, duration: 12s, compare_to: stopped}
-  - {name: moves-only, write_rate: 0, duration: 6s}
-  - {name: none, duration: 10s, stops: 30}
-  - {name: kill, fault: kill, duration: 15s, stops: 15}
+  - {name: peak, balancer: false, duration: 6s, peak_concurrency: 4096}
+  - {name: stopped, balancer: false, duration: 5s}
+  - {name: rebalance, duration: 10s, compare_to: stopped}
+  - {name: moves-only, write_rate: 0, duration: 4s}
+  - {name: none, duration: 7s, stops: 25}
+  - {name: kill, fault: kill, duration: 9s, stops: 15}

@@ -231,7 +231,10 @@ final class StoreWriter {
     private void awaitLevel0Compaction() throws RocksDBException {
         long deadlineNs = System.nanoTime() + MAX_INGESTION_DELAY_NS;
         // Snapshots wait for this thread, so the delay would also stop scans and the copies of small chunks.
-        while (database.level0Compactions.isRunning() && !backlogged && threads.pageReaders.getQueuedTaskCount() == 0 && System.nanoTime() - deadlineNs < 0) {
+        while (database.level0Compactions.isRunning()
+                && !backlogged
+                && threads.pageReaders.getQueuedTaskCount() == 0
+                && System.nanoTime() - deadlineNs < 0) {
             database.moves.recordActivity();
             monitor.setIngestionWaiting(true);
             flusher.waitBriefly();
