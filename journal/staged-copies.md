@@ -65,6 +65,7 @@ exceeds the detection of a silent server (2 s) plus the stall timeout of a move 
 - The stall timeout was to end the balancer's moves within the grace period, but a queued move does not stall. It now does while its recipient is avoided.
 - Seed 19,999: a rebuild began again for ever. Its size estimate was 543 bytes, but write records made it 570 kB, so the
   [write allowance](rebuild-by-tables.md) never slowed the writes. The estimate now counts them.
+- Seed 88,987: a member stopped answering during its rebuild. Its last reply still said "rebuilding", so a job waited for ever. Only a responsive member now counts as rebuilding.
 - The replacement was to be smaller. `MissingTable`, labels and retention are gone (769 lines of main code), but gaps, rewinds, reports, the member
   rules and the sender's states took 963. What shrank is the number of states in which a replica waits for another.
 

@@ -83,7 +83,7 @@ final class MemberProbes {
             return ReplicaState.REPLICA_STATE_DISK_FULL;
         } else if (replicator == null
                 ? !group.applier.hasUsableState()
-                : replicator.getProgress().hasRebuild()) {
+                : replicator.getProgress().hasRebuild() && replicator.isResponsive()) {
             return ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
         } else if (replicator != null && !replicator.isRecoveryComplete()) {
             return ReplicaState.REPLICA_STATE_RECOVERING;
