@@ -38,7 +38,7 @@ All on one busy machine (load average near 50 on 32 cores), with data in memory.
 The hold has `release_after_ms`, after which the coordinator's leader logs an ordinary `start`. Promise 1 is untouched, and a wrong clock is harmless:
 the backup's own `start --stop-id` then fails, and so does the backup. An alert alone would have left the balancer stopped until someone woke up.
 
-## Snapshots of many shards (A30)
+## Snapshots of many shards
 
 Each stream read the full status twice. Streams of one client now share their reads, one in flight at a time, and ask for a brief status whose cost does
 not depend on the cluster. A read that is already in flight cannot be shared, because it must begin after the caller's cut.

@@ -42,7 +42,7 @@ A resumed backup is older than the command that resumes it, so that command also
 Each server reads slices of the backup and sends them through the shards' logs as `REPLACE` batches. They are blind, so a repeated slice costs no more than the
 first. Ingesting table files would halve the bytes written, but needs a staged copy without a donor. It was not built.
 
-A restore from snapshot files gave up after ten refusals of one row (A31), and answered an overloaded batch by sending its rows singly, which made the overload
+A restore from snapshot files gave up after ten refusals of one row, and answered an overloaded batch by sending its rows singly, which made the overload
 worse. Operations now back off and keep their share of the window, and fail only when nothing has succeeded for two minutes.
 
 ## Figures

@@ -3,7 +3,7 @@
 ## Problem
 
 An incremental backup must follow changed rows and deletes, because compactions and moves rewrite every file. Format 3 stored a value bare and
-left no trace of a delete (B14). The change had to keep four things: old rows are not rewritten (B13), a `SET` reads nothing, table files treat
+left no trace of a delete. The change had to keep four things: old rows are not rewritten, a `SET` reads nothing, table files treat
 values as opaque, and replicas stay byte for byte equal, or the scrub would outvote one.
 
 The options were compared by reasoning. Only the chosen ones were built.
@@ -59,5 +59,5 @@ From format 3 only the version in `identity.properties` changes. A cluster that 
 From format 2 every row is still read, for the chunk sizes. A sample is keyed by each row's hash, so reading a part of a chunk and scaling up would
 count each later overwrite of an unread row twice.
 
-Before it marks a directory, a migration now runs both stores in a subdirectory (A25). A trial finds whatever the stores need, where a list of checks would
+Before it marks a directory, a migration now runs both stores in a subdirectory. A trial finds whatever the stores need, where a list of checks would
 find only what we thought of. On ramfs, which lacks direct I/O, 0.3.0 left `3-migrating`, and this version leaves `2`.
