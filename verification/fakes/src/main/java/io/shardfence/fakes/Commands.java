@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.DrainCommand;
 import io.shardfence.protocol.wire.EndRestoreCommand;
 import io.shardfence.protocol.wire.MaintenanceCommand;
@@ -117,6 +118,11 @@ public final class Commands {
 
     public static Command createSettingsUpdate(String id, Settings.Builder settings) {
         return Command.newBuilder().setId(id).setUpdateSettings(settings).build();
+    }
+
+    public static Command createScheduleUpdate(String id, String... windows) {
+        return createSettingsUpdate(
+                id, Settings.newBuilder().setSchedule(DailyWindows.newBuilder().addAllWindows(List.of(windows))));
     }
 
     public static Command createMaintenance(String id, String node, long durationMs) {

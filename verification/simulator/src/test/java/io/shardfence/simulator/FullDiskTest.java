@@ -10,10 +10,8 @@ import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.wire.Settings;
 import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -80,12 +78,7 @@ class FullDiskTest {
     void replicaLeavesASmallDiskIfOtherServersHaveLargeOnes() {
         startCluster(6);
         // The balancer's chunk moves are outside this window.
-        simulation.requireOutcome(
-                Commands.createSettingsUpdate(
-                        "windows",
-                        Settings.newBuilder()
-                                .setSchedule(DailyWindows.newBuilder().addWindows("01:00-02:00"))),
-                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createScheduleUpdate("windows", "01:00-02:00"), OUTCOME_STATUS_OK);
         simulation.requireOutcome(Commands.createStart("initial-start"), OUTCOME_STATUS_OK);
         SimulatedNode follower = replicas.get(2);
         follower.getDisk().setCapacity(CAPACITY_BYTES);

@@ -9,8 +9,6 @@ import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkSummary;
-import io.shardfence.protocol.wire.DailyWindows;
-import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.TopChunksQuery;
 import io.shardfence.protocol.wire.TopChunksReply;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -39,12 +37,7 @@ class PlacementScenariosTest {
                 .getCluster()
                 .getNode(simulation.getCluster().getTopology().getShards(1).getReplicas(1));
         // The balancer's own moves are outside this window.
-        simulation.requireOutcome(
-                Commands.createSettingsUpdate(
-                        "windows",
-                        Settings.newBuilder()
-                                .setSchedule(DailyWindows.newBuilder().addWindows("01:00-02:00"))),
-                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createScheduleUpdate("windows", "01:00-02:00"), OUTCOME_STATUS_OK);
         simulation.getCluster().getMembers().forEach(node -> node.getRaftHost().requestFlush());
         simulation.getScheduler().runFor(2_000);
         // With far larger disks elsewhere, the whole replica would move instead.
