@@ -1,5 +1,7 @@
 # Placement by disks
 
+The recording of disk sizes and the planning have since changed: see [lasting gain](lasting-gain.md) and [cluster-wide repair](cluster-wide-repair.md).
+
 **Problem.** The balancer evened out shards and knew no machine. It filled a nearly full disk until its server exited, left 8 of 12 shards with two
 replicas on one host, left half of a pinned range outside its rule, and made 1,129 moves during an import of evenly hashed keys. It called all of that balanced.
 

@@ -1,5 +1,7 @@
 # Replica repair changes a target; Raft converges to it
 
+Later decisions extend this one: [cluster-wide repair](cluster-wide-repair.md), [node removal](node-removal.md) and [scattered shards](scattered-shards.md).
+
 ## Problem
 
 A dead server's replicas must be rebuilt elsewhere, since a second restart would halt their groups. The coordinator's leader may

@@ -1,0 +1,23 @@
+# Scattered shards
+
+## Problem
+
+Ties went to the first server, so all shards of a server had the same two peers, and those two were the only sources of its repair.
+
+## Options
+
+A repair is at most as fast as the links of its sources, and of its recipients. There is one recipient for each lost replica. The last column is that bound for links of 150 MiB/s. It is computed, not measured.
+
+| Servers, shards | Peers of a server, scattered (mean, least) | Recipients | Bound in MiB/s: unscattered, scattered |
+|---|---|---|---|
+| 12, 12 | Not scattered | 3 | 300, 450 |
+| 12, 36 in three zones | 8, 8 | 3 within the zone | 300, 450 |
+| 399, 1,197 in three zones | 13.9, 7 | 9 | 300, 1,350 |
+| 399, 3,990 in three zones | 54.4, 29 | 30 | 300, 4,500 |
+
+With one shard for each server, no placement reaches the target of 600 MiB/s, and a larger cluster does not help. That shape needs more shards, which `shard add` gives it.
+
+Scattering has a cost. Two simultaneous failures halt a shard only if the servers are peers, so more peers make that likelier, though fewer rows are affected. With three replicas a server it would triple
+the pairs for at most one more source in use. So a server's first three replicas are placed as before, and further ones go to the servers that share the fewest shards. That also keeps the layouts of the `dense` workloads comparable between versions.
+
+Existing clusters are not scattered afterwards, since that would copy most of their rows.
