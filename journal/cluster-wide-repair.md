@@ -18,7 +18,7 @@ A planned replica counts on its server's disk, so the existing shedding acts on 
 So the second and third replicas go to the peers of the first recipient, which the same chunk moves relieve. The plan is in the topology, so a new leader does not choose again.
 
 On real processes, under overwrites and on a busy machine, the same cluster was repaired 23 s and 25 s after the kill, with a repair timeout of 5 s. It moved 99 and 80 MiB of chunks beside 357 MiB of replicas, and all
-372,549 rows were read back. In the second run, old versions then kept several servers at 90 to 93%, and `status` said so.
+372,549 rows were read back. In the second run, old versions then kept several servers at 90 to 93%, and `status` said so. A third run, on a later build, took 46 s and moved 365 MiB: one planned move was dropped and chosen again, so a plan is now kept up to a forecast of 120%.
 
 A hold stops the chunk moves, because promise 1 allows no exception. So a full cluster is not repaired under a hold.
 
@@ -28,6 +28,17 @@ With 999 servers in three zones, one shard ended with two replicas in one zone. 
 afterwards. A kept plan now yields only to a server that spreads the shard as well, and a bad spread gets a planned move of its own.
 
 That in turn harmed small clusters. With one server left in a zone, spreading some shards only pushed their rows into the others, and one grew from 100 chunks to 415. Spreading by chunk moves now needs room for all badly spread shards together.
+
+## Tight clusters
+
+The test's 40 random clusters passed, but 17 of 500 stayed unrepaired. They had 7 to 15 servers, whose survivors would have been 81 to 85% full.
+
+| Change, each on top of the last | Still unrepaired |
+|---|---|
+| Chunk moves for a repair may fill other servers to 94%; more recipients are tried; a move must keep the earlier planned ones feasible | 14 |
+| Accept the best spread only at a lower forecast. This was a wrong guess. | 14 |
+| A shard that lacks a replica gets at most the mean share. The fit had grown the last one from 100 chunks to 275, to fill the dead server's peers. | 3 |
+| A server that hosts both shards of a chunk move ends no fuller, so its planned replicas do not count against that move | 0 |
 
 ## A server that only sends
 

@@ -39,11 +39,12 @@ nearer final placement would have done.
 | A plan repeats its passes on drafts, and logs only the net moves | 1.27 in the first phase, 1.31 in the second |
 | The balancer also waits until those replicas have been copied | 1.27 and 1.29. Rejected: with full replicas that is hours. |
 
-The target of 1.1 is missed there. The test's 40 seeds gave 1.30 to 1.39 on later versions, whose spreading by chunk moves adds moves. Traces show two causes: a replica is copied before its shard shrinks to its share, and a new server is served
+The target of 1.1 is missed there. The test's 40 seeds gave 1.30 to 1.41 on later versions, whose spreading by chunk moves adds moves. Traces show two causes: a replica is copied before its shard shrinks to its share, and a new server is served
 seconds before a dead one is given up.
 
 Equal, full clusters that lose a server and get it back gave 1.06 for the repair, but 1.34 with the return. The returned server took a replica from a server that had only its share. That left
 counts of 4 and 2, and the shares followed that passing state, from 100 chunks to 21 and back. Now servers above their share give first, and the shares wait while a move
 frees room that another lacks. That gave 1.13, and with the [limit on spreading](cluster-wide-repair.md#spread), 1.06.
 
-SEEDS
+Over 2,000 seeds the mixed clusters gave 1.35, and all settled. In seed 1485 a fake server's replicas exceeded its disk by 8%. That did not recur after the next changes to the
+planner, which were made for other reasons, so its cause is not established.

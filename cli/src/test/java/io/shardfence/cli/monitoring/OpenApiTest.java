@@ -44,6 +44,7 @@ class OpenApiTest {
         sendPost(200, "/v1/recover", "{'trust_disks':true}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");
+        sendPost(409, "/v1/nodes/{node}/maintenance", "{'id':'maintenance','duration_ms':0}");
         sendPost(404, "/v1/nodes/plan", "{'remove':'absent'}");
         sendPost(404, "/v1/nodes", "{'id':'g','remove':'absent'}");
         sendPost(200, "/v1/restore/begin", "{'id':'r1','backup':'b','source':'/backups/b'}");

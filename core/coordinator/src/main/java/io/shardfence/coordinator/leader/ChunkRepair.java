@@ -6,6 +6,7 @@ import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -80,11 +81,11 @@ final class ChunkRepair {
                                     : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
         }
         findViolations()
-                .forEach((rule, donors) -> work.add(
-                        "rule " + rule.id() + " has chunks on shard " + donors.getInt(0) + ", which it does not allow"
-                                + (findRecipient(getActiveShards(rule), 0, DiskSpace.BALANCE_LIMIT) < 0
-                                        ? "; none of its shards has room and reports"
-                                        : "")));
+                .forEach((rule, donors) -> work.add("rule " + rule.id() + " has chunks on shard " + donors.getInt(0)
+                        + ", which it does not allow"
+                        + (findRecipient(donors.getInt(0), getActiveShards(rule), 0, DiskSpace.BALANCE_LIMIT) < 0
+                                ? "; none of its shards has room and reports"
+                                : "")));
         return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
     }
 
@@ -153,12 +154,16 @@ final class ChunkRepair {
                         .getReplicasList()
                         .contains(server))
                 .toList();
-        // Restoring a replica is worth filling other servers further than balancing would.
-        return openMove(
-                chunk,
-                donor,
-                allowed,
-                loads.getDiskSpace().hasPlannedReplica(server) ? DiskSpace.SHED_LIMIT : DiskSpace.BALANCE_LIMIT);
+        if (!loads.getDiskSpace().hasPlannedReplica(server)) {
+            return openMove(chunk, donor, allowed, DiskSpace.BALANCE_LIMIT);
+        }
+        // A planned replica is worth filling other servers further than balancing would, and a required one further
+        // still.
+        long byteCount = openMove(chunk, donor, allowed, DiskSpace.SHED_LIMIT);
+        boolean isRequired = loads.getDiskSpace().getShards(server).stream()
+                .map(ShardInfo::getPlannedMove)
+                .anyMatch(move -> move.getToNode() == server && !move.getImprovesSpread());
+        return byteCount < 0 && isRequired ? openMove(chunk, donor, allowed, DiskSpace.REPAIR_LIMIT) : byteCount;
     }
 
     private void returnChunks(PlacementRules.Rule rule, int donor) {
@@ -175,7 +180,7 @@ final class ChunkRepair {
 
     private long openMove(int chunk, int donor, List<Integer> allowed, double limit) {
         remainingChunkCount--;
-        int recipient = findRecipient(allowed, context.reports().getSizeBound(donor, chunk), limit);
+        int recipient = findRecipient(donor, allowed, context.reports().getSizeBound(donor, chunk), limit);
         if (recipient < 0) {
             return -1;
         }
@@ -183,14 +188,14 @@ final class ChunkRepair {
         return opener.openSingleMove(chunk, recipient, "");
     }
 
-    private int findRecipient(List<Integer> allowed, long byteCount, double limit) {
+    private int findRecipient(int donor, List<Integer> allowed, long byteCount, double limit) {
         Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(opener.getRecipientHealth()::isAvoided)
                 .thenComparingLong(loads::getMaxLoad);
         int best = -1;
         for (int shard : allowed) {
             if ((best < 0 || order.compare(shard, best) < 0)
                     && opener.canAddCopy(shard)
-                    && loads.getDiskSpace().getShardRoom(shard, limit) > byteCount) {
+                    && loads.getDiskSpace().getMoveRoom(donor, shard, limit) > byteCount) {
                 best = shard;
             }
         }

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -20,6 +21,9 @@ final class DiskSpace {
 
     static final double SHED_LIMIT = 0.90;
     static final double HARD_LIMIT = 0.95;
+
+    /** The share up to which a server takes the chunks that make room for a lost replica, if none below {@link #SHED_LIMIT} can. */
+    static final double REPAIR_LIMIT = 0.94;
 
     /** The store frees the space of moved rows within this time. */
     static final long RECLAIM_DELAY_MS = 10_000;
@@ -42,6 +46,9 @@ final class DiskSpace {
         /** What the server has reported, but its shards no longer own. */
         long departedBytes;
 
+        /** The part of {@link #pendingBytes} for planned replicas, which arrive only once there is room. */
+        long plannedBytes;
+
         boolean hasPlannedReplica;
     }
 
@@ -62,6 +69,7 @@ final class DiskSpace {
                 Server recipient = getServer(shard.getPlannedMove().getToNode());
                 recipient.shards.add(shard);
                 recipient.pendingBytes += getReplicaBytes(shard.getId());
+                recipient.plannedBytes += getReplicaBytes(shard.getId());
                 recipient.hasPlannedReplica = true;
             }
         }
@@ -126,14 +134,31 @@ final class DiskSpace {
 
     /** Returns the rows for which the shard's fullest replica has room. */
     long getShardRoom(int shard, double limit) {
-        if (shard >= topology.getShardsCount()) {
-            return Long.MAX_VALUE;
-        }
+        return shard < topology.getShardsCount() ? computeShardRoom(shard, server -> limit) : Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns the rows that {@code recipient} can take from {@code donor}. A server of both ends no fuller, so it needs room
+     * only during the move, and its planned replicas do not count.
+     */
+    long getMoveRoom(int donor, int recipient, double limit) {
+        List<Integer> donorServers = Topologies.getPlannedReplicas(topology.getShards(donor));
+        return computeShardRoom(
+                recipient,
+                server -> donorServers.contains(server)
+                        ? limit + toFullness(server, (double) getServer(server).plannedBytes)
+                        : limit);
+    }
+
+    private long computeShardRoom(int shard, IntToDoubleFunction getLimit) {
         ShardInfo info = topology.getShards(shard);
-        long roomBytes =
-                info.hasPlannedMove() ? getServerRoom(info.getPlannedMove().getToNode(), limit) : Long.MAX_VALUE;
+        int plannedServer = info.getPlannedMove().getToNode();
+        long roomBytes = info.hasPlannedMove()
+                ? getServerRoom(plannedServer, getLimit.applyAsDouble(plannedServer))
+                : Long.MAX_VALUE;
         for (int index = 0; index < info.getReplicasCount(); index++) {
-            roomBytes = Math.min(roomBytes, getServerRoom(info.getReplicas(index), limit));
+            int server = info.getReplicas(index);
+            roomBytes = Math.min(roomBytes, getServerRoom(server, getLimit.applyAsDouble(server)));
         }
         return (long) ((double) roomBytes / ratios.getMedianRatio());
     }

@@ -51,10 +51,6 @@ final class FullnessForecast {
     }
 
     private List<Integer> listRemainingReplicas(ShardInfo shard) {
-        List<Integer> replicas = replicasByShard.getOrDefault(shard.getId(), Topologies.getPlannedReplicas(shard));
-        List<Integer> remaining = replicas.stream()
-                .filter(server -> !servers.needsReplacement(server))
-                .toList();
-        return remaining.isEmpty() ? replicas : remaining;
+        return servers.listRemaining(replicasByShard.getOrDefault(shard.getId(), Topologies.getPlannedReplicas(shard)));
     }
 }

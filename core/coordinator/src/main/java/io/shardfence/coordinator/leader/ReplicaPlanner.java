@@ -35,6 +35,20 @@ final class ReplicaPlanner {
     /** The cost of a forecast for each shard, in the unit of {@link #getWorkCount}. */
     private static final int FORECAST_WORK_PER_SHARD = 8;
 
+    /** The work that one replica may spend on the servers of one degree of spread. */
+    private static final int TRIAL_WORK_COUNT = 2_048;
+
+    private static final double ACCEPTED_FULLNESS = 0.8;
+
+    /** The shares fit all servers at once, so shedding can bring one server about this far below its forecast. */
+    private static final double FORECAST_EXCESS = 0.05;
+
+    /** A later trial, which may spread the shard worse, must end this much less full than an earlier one. */
+    private static final double MIN_FULLNESS_GAIN = 0.02;
+
+    /** The garbage of the chunk moves themselves raises the forecast for a while. */
+    private static final double MAX_KEPT_FULLNESS = 1.2;
+
     private final LeaderContext context;
     private final ServerStates servers;
     private final ReplicaPlacement placement;
@@ -48,6 +62,7 @@ final class ReplicaPlanner {
     /** The servers whose heartbeats arrive, but that hear neither a coordinator nor the leader of one of their new replicas. */
     private final Set<Integer> unreachableServers = new LinkedHashSet<>();
 
+    private final List<Integer> plannedServers = new ArrayList<>();
     private final Set<String> blockers = new LinkedHashSet<>();
     private @Nullable IntToDoubleFunction latestFullness;
     private int remainingForecastCount;
@@ -65,6 +80,9 @@ final class ReplicaPlanner {
         candidates = placement.selectCandidates(servers.available());
         forecast = new FullnessForecast(context, topology, space, servers);
         topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
+        topology.getShardsList().stream()
+                .filter(ShardInfo::hasPlannedMove)
+                .forEach(shard -> plannedServers.add(shard.getPlannedMove().getToNode()));
         topology.getShardsList().stream()
                 .filter(shard -> Topologies.isChangingReplicas(shard) && !shard.getRebalancing())
                 .forEach(shard -> replacedServers.addAll(Topologies.listReplacedReplicas(shard)));
@@ -235,7 +253,7 @@ final class ReplicaPlanner {
 
     /** A move is planned at a lower fullness than this allows, so noise in the forecast does not take it back. */
     private boolean isFeasible(PlannedReplicaMove move) {
-        return getLatestFullness().applyAsDouble(move.getToNode()) <= 1;
+        return getLatestFullness().applyAsDouble(move.getToNode()) <= MAX_KEPT_FULLNESS;
     }
 
     private void sortByFullness(List<Integer> successors, boolean usesFreshForecast) {
@@ -279,7 +297,7 @@ final class ReplicaPlanner {
     }
 
     /**
-     * Tries the best server of each degree of spread, and takes the first that will not have to shed chunks in the end, or
+     * Tries the best servers of each degree of spread, and takes the first that will end below {@link #ACCEPTED_FULLNESS}, or
      * else the one that will be the least full.
      */
     private Optional<ShardInfo> planReplacement(ShardInfo shard, int source, List<Integer> successors) {
@@ -290,20 +308,40 @@ final class ReplicaPlanner {
                         server -> getSharingCost(replicas, source, server), TreeMap::new, Collectors.toList()));
         ShardInfo.Builder planned = shard.toBuilder();
         double minFullness = Double.MAX_VALUE;
-        for (List<Integer> equallySpread : successorsByCost.values()) {
-            int server =
-                    placement.chooseReplacement(replicas, source, equallySpread).orElseThrow();
+        for (int server : successorsByCost.values().stream()
+                .flatMap(equallySpread -> listTrials(replicas, source, equallySpread))
+                .toList()) {
             forecast.setReplicas(shard.getId(), Topologies.substituteReplica(replicas, source, server));
-            double fullness = computeFullness().applyAsDouble(server);
-            if (fullness < Math.min(minFullness, space.getTransferLimit(server, DiskSpace.HARD_LIMIT))) {
+            // The move must leave the earlier planned moves possible too.
+            double fullness = Stream.concat(Stream.of(server), plannedServers.stream())
+                    .mapToDouble(computeFullness()::applyAsDouble)
+                    .max()
+                    .orElseThrow();
+            if (fullness
+                    < Math.min(
+                            minFullness - MIN_FULLNESS_GAIN,
+                            space.getTransferLimit(server, DiskSpace.HARD_LIMIT) + FORECAST_EXCESS)) {
                 minFullness = fullness;
                 planned.getPlannedMoveBuilder().setFromNode(source).setToNode(server);
             }
-            if (minFullness <= DiskSpace.SHED_LIMIT) {
+            if (minFullness <= ACCEPTED_FULLNESS) {
                 break;
             }
         }
         return Optional.of(planned.build()).filter(ShardInfo::hasPlannedMove);
+    }
+
+    /** In a small cluster the choice matters most, and a forecast costs least. */
+    private Stream<Integer> listTrials(List<Integer> replicas, int source, List<Integer> equallySpread) {
+        int trialCount = Math.max(
+                1,
+                TRIAL_WORK_COUNT
+                        / (FORECAST_WORK_PER_SHARD
+                                * context.state().getTopology().getShardsCount()));
+        return Stream.concat(
+                        placement.chooseReplacement(replicas, source, equallySpread).stream(), equallySpread.stream())
+                .distinct()
+                .limit(trialCount);
     }
 
     private String describeBlocker(ShardInfo shard, int source, boolean lacksSuccessor) {
@@ -347,6 +385,10 @@ final class ReplicaPlanner {
     private ShardInfo recordChange(ShardInfo before, ShardInfo after) {
         if (before.getStatus() != ShardStatus.SHARD_STATUS_RETIRED) {
             placement.recountReplicas(Topologies.getPlannedReplicas(before), Topologies.getPlannedReplicas(after));
+        }
+        plannedServers.remove(Integer.valueOf(before.getPlannedMove().getToNode()));
+        if (after.hasPlannedMove()) {
+            plannedServers.add(after.getPlannedMove().getToNode());
         }
         return reserveRoom(before, after);
     }

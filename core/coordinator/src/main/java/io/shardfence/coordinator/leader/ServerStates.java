@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Topology;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -43,6 +44,13 @@ record ServerStates(Set<Integer> available, Set<Integer> lost, Set<Integer> leav
 
     boolean needsReplacement(int server) {
         return lost.contains(server) || leaving.contains(server);
+    }
+
+    /** Returns those of {@code replicas} that need no replacement, or all if there is none. */
+    List<Integer> listRemaining(List<Integer> replicas) {
+        List<Integer> remaining =
+                replicas.stream().filter(server -> !needsReplacement(server)).toList();
+        return remaining.isEmpty() ? replicas : remaining;
     }
 
     private void addServer(LeaderContext context, NodeInfo node) {

@@ -47,7 +47,9 @@ final class ShardLoads {
     void updateWeights(ReplicaRepair replicas) {
         Topology topology = context.state().getTopology();
         if (weightsVersion < 0 || (replicas.isSettled() && weightsVersion != topology.getVersion())) {
-            weights = ShardWeights.computeWeights(topology, Topologies::getPlannedReplicas);
+            ServerStates servers = ServerStates.classifyServers(context, topology);
+            weights = ShardWeights.computeWeights(
+                    topology, shard -> servers.listRemaining(Topologies.getPlannedReplicas(shard)));
             weightsVersion = topology.getVersion();
         }
         awaitsWeights = replicas.isAboutToMove();

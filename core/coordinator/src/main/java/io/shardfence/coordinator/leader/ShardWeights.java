@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Finds the relative shard sizes that fill all servers' disks equally, as far as the replicas' placement allows. They
@@ -31,7 +32,7 @@ final class ShardWeights {
                 || shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING;
     }
 
-    /** Returns the weight of each shard. Those that share the load have a mean of 1, and the others have 1. */
+    /** Returns the weight of each shard. Those that share the load have a mean of 1, and the others have 1. A shard for which {@code getReplicas} omits a replica gets at most the mean, since growing would only make that replica harder to place. */
     static double[] computeWeights(Topology topology, Function<ShardInfo, List<Integer>> getReplicas) {
         List<ShardInfo> shards = topology.getShardsList().stream()
                 .filter(ShardWeights::sharesLoad)
@@ -47,9 +48,18 @@ final class ShardWeights {
                 indexByServer.keySet().intStream().mapToDouble(diskWeights).toArray();
         double[] weights = new double[shards.size()];
         Arrays.fill(weights, 1);
+        int[] incomplete = IntStream.range(0, shards.size())
+                .filter(index -> replicas[index].length < shards.get(index).getTargetReplicasCount())
+                .toArray();
         boolean changed = true;
         for (int iteration = 0; iteration < MAX_ITERATION_COUNT && changed; iteration++) {
             changed = scaleWeights(weights, replicas, disks);
+            double maxWeight = incomplete.length == 0
+                    ? 0
+                    : Arrays.stream(weights).average().orElseThrow();
+            for (int index : incomplete) {
+                weights[index] = Math.min(weights[index], maxWeight);
+            }
         }
         double meanWeight = Arrays.stream(weights).average().orElse(1);
         double[] weightsByShard = new double[topology.getShardsCount()];

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mixed disks, hosts, zones and chunk sizes, with a rule, a lost server and a new one. More seeds: -Dshardfence.placement.seeds=N. */
 class RandomClustersTest {
@@ -50,11 +52,22 @@ class RandomClustersTest {
         runSeeds(this::runRepair, MAX_MOVE_RATIO);
     }
 
+    /** The recipients lacked a percent, blocked each other's chunk moves, or left the last shard too large to place. */
+    @ParameterizedTest
+    @ValueSource(ints = {52, 86, 110, 125})
+    void tightRepairEnds(int seed) {
+        runRepair(createRandom(seed));
+    }
+
+    private static Random createRandom(int seed) {
+        return new Random(seed * 0x9E3779B97F4A7C15L);
+    }
+
     private void runSeeds(Consumer<Random> scenario, double maxMoveRatio) {
         List<String> failures = new ArrayList<>();
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             try {
-                scenario.accept(new Random(seed * 0x9E3779B97F4A7C15L));
+                scenario.accept(createRandom(seed));
             } catch (AssertionError e) {
                 failures.add("seed " + seed + ": " + e.getMessage());
             }
