@@ -28,6 +28,10 @@ Revoking a crashed process costs nothing, since it needs both answers anyway. Re
 So refused connections count after 1 s, and silence only after 2 minutes. That value is a judgement: a repair takes hours, and few partitions last minutes. **Miss:** after a machine
 dies silently, a second crash within those 2 minutes still halts its groups. A server that left a token is not revoked by those that saw it leave, or a slow shutdown of the cluster would void the first tokens.
 
+**Regression:** a voter that was cut off for over 2 minutes, or whose connections a firewall refused, and that returns while a survivor is down, waits where 0.3.0 served. The group alone cannot avoid that.
+If B and the returned C committed without A, then an old disk of B could still recover from A's proof, and lose those entries. Ending a proof without A needs a witness outside the group,
+such as the coordinator, which every use of a proof would then have to ask. That was not built.
+
 ## Holes found on the way
 
 1. **A forgotten answer.** C returns, and B answers it. B restarts with an old disk and recovers by A's proof. A then answers C, which counts, while B still holds the proof.

@@ -67,6 +67,11 @@ Test: `PagedSnapshotTest`.
   that a start had already been sent. They are now recorded as unanswered.
 - Seeds 1604, 27905, 29182 and 34396: a disk stall of up to 60 s outlasted the end of the faults, so the liveness phase
   began without a quorum. A stall now ends with its fault. No check or bound changed.
+- Seeds 227775 and 229119: a replica had not recovered after 120 s. The first guess, the revocation of dead voters, was wrong. A message's arrival time was fixed when it was sent,
+  so large values that met a capped link blocked its lane long after that fault: for 172 s and 136 s of the liveness phase. The backlog now departs when all faults end.
+  Doing so at the end of each fault would be more realistic, but would remove the blocked lanes from the fault phase and change every such run. Without the one
+  new call, seed 227775 has the same trace hash as before; with it, both pass. No check or bound changed. Test: `FakeNetworkTest`, which also showed that the first
+  fix forgot the messages sent after the cap was lifted.
 - `stale-leader-reply` was first caught for the wrong reason: its switch also skipped the `id_conflict` check.
 - The shard election scenario sent its aborts in a fixed 16 ms, and its own coverage assertion failed when an election
   took 25 ms, one 20 ms stagger step more. Half of the aborts now start at the first granted vote, and all jobs move

@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import io.shardfence.fakes.FakeLane.Delivery;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Lane;
@@ -17,6 +18,8 @@ import java.util.zip.CRC32C;
  * outlives its sender, and may reach a later process at the receiver's address.
  */
 public final class FakeNetwork {
+    private static final long MAX_QUEUED_BYTES = 16 << 20;
+
     private final FakeScheduler scheduler;
     private final RandomGenerator random;
     private final Int2ObjectLinkedOpenHashMap<FakePort> ports = new Int2ObjectLinkedOpenHashMap<>();
@@ -53,6 +56,11 @@ public final class FakeNetwork {
 
     public void clearProfile(int sender, int receiver) {
         getLink(sender, receiver).profile = null;
+    }
+
+    /** Makes all queued messages depart now. Otherwise each keeps the bandwidth cap under which it was sent. */
+    public void flushBacklogs() {
+        links.values().forEach(FakeLink::flushBacklogs);
     }
 
     /** Silently drops what is sent in one direction from now on. Calls nest. */
@@ -136,23 +144,31 @@ public final class FakeNetwork {
             sendDisconnectHint(receiver, sender);
             return;
         }
-        long delayUs = link.reserveDelayUs(profile, lane, bytes.length, scheduler.getNowUs(), random);
-        if (delayUs == FakeLink.DROPPED) {
+        FakeLane queue = link.getLane(lane);
+        if (queue.getQueuedBytes(profile.bytesPerSecond()) > MAX_QUEUED_BYTES) {
             return;
         }
+        Runnable task = () -> deliverMessage(sender, receiver, bytes);
+        long latencyUs = random.nextLong(profile.minDelayUs(), profile.maxDelayUs() + 1);
+        int byteCount = bytes.length;
         // A refusal of a data request is definite only because TCP never delivers one twice.
         if (!message.hasDataRequest() && drawChance(profile.duplicateProbability())) {
-            scheduleDelivery(sender, receiver, bytes, delayUs + random.nextLong(profile.maxReorderDelayUs() + 1));
+            Delivery duplicate = new Delivery(latencyUs, drawReorderDelayUs(profile), task);
+            queue.transmitMessage(byteCount, profile.bytesPerSecond(), duplicate);
+            // Both copies depart together.
+            byteCount = 0;
         }
-        if (drawChance(profile.reorderProbability())) {
-            delayUs += random.nextLong(profile.maxReorderDelayUs() + 1);
-        }
-        scheduleDelivery(sender, receiver, bytes, delayUs);
+        long extraDelayUs = drawChance(profile.reorderProbability()) ? drawReorderDelayUs(profile) : 0;
+        queue.transmitMessage(byteCount, profile.bytesPerSecond(), new Delivery(latencyUs, extraDelayUs, task));
     }
 
     public long getQueuedBytes(int sender, int receiver, Lane lane) {
         FakeLink link = getLink(sender, receiver);
-        return link.getQueuedBytes(getProfile(link), lane, scheduler.getNowUs());
+        return link.getLane(lane).getQueuedBytes(getProfile(link).bytesPerSecond());
+    }
+
+    private long drawReorderDelayUs(LinkProfile profile) {
+        return random.nextLong(profile.maxReorderDelayUs() + 1);
     }
 
     private byte[] encodeMessage(Envelope message) {
@@ -212,7 +228,7 @@ public final class FakeNetwork {
         long key = ((long) sender << 32) | Integer.toUnsignedLong(receiver);
         FakeLink link = links.get(key);
         if (link == null) {
-            link = new FakeLink(sender, receiver);
+            link = new FakeLink(sender, receiver, scheduler);
             links.put(key, link);
         }
         return link;

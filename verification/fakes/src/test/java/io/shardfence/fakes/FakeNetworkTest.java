@@ -61,6 +61,26 @@ class FakeNetworkTest implements Endpoint {
     }
 
     @Test
+    void backlogOutlastsItsBandwidthCapUntilFlushed() {
+        network.setProfile(
+                1, 2, LinkProfile.LAN.withDelayUs(1_000_000, 2_000_000).withBytesPerSecond(5));
+        sendMessages();
+        network.clearProfile(1, 2);
+        sendMessages();
+        scheduler.runFor(10_000);
+        assertThat(receivedIds).isNotEmpty().hasSizeLessThan(ALL_IDS.size());
+        List<Long> expectedIds = new ArrayList<>(ALL_IDS);
+        expectedIds.addAll(ALL_IDS);
+
+        network.flushBacklogs();
+
+        scheduler.runFor(2_000);
+        assertThat(receivedIds).isEqualTo(expectedIds);
+        scheduler.runFor(1_000_000);
+        assertThat(receivedIds).as("after the original arrival times").isEqualTo(expectedIds);
+    }
+
+    @Test
     void blockAffectsOneDirection() {
         network.blockLink(2, 1);
         sendMessages();

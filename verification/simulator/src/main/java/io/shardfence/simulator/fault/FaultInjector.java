@@ -78,6 +78,8 @@ public final class FaultInjector {
     public void stop() {
         active = false;
         List.copyOf(activeFaults.keySet()).forEach(this::endFault);
+        // At the cap of a slow link, one large message blocks its lane for a minute after that fault has ended.
+        cluster.getNetwork().flushBacklogs();
     }
 
     private void scheduleRandomFault() {
