@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardfence.api.backup.Backup;
+import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
 import io.shardfence.api.data.KeyPage;
@@ -16,12 +18,15 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -154,6 +159,34 @@ class BackupRestoreTest {
         }
     }
 
+    /** SIGTERM interrupts the command's thread. */
+    @Test
+    void interruptedDownloadLeavesNoFile() throws Exception {
+        Backup backup = Backup.prepareDirectory(directory);
+        try (ShardfenceClient client = TestRows.connectClient(SOURCE);
+                BackupCut cut = new BackupCut(client, "download", List.of())) {
+            SOURCE.runJson(0, "stop");
+            StatusReply status = SOURCE.getAdmin().getBriefStatus();
+            cut.takeCut(status, Duration.ofSeconds(1), Duration.ofSeconds(30));
+            SOURCE.runJson(0, "start");
+            FutureTask<BackupSet> download =
+                    new FutureTask<>(() -> backup.writeSnapshots(List.of(client), cut, status, "download"));
+            Thread thread = new Thread(download);
+            signalServers("STOP");
+            try {
+                thread.start();
+                waitUntil("the snapshots begin", () -> directory.toFile().list().length > 0);
+
+                thread.interrupt();
+
+                assertThatThrownBy(download::get).hasCauseInstanceOf(InterruptedException.class);
+                assertThat(directory).isEmptyDirectory();
+            } finally {
+                signalServers("CONT");
+            }
+        }
+    }
+
     @Test
     void documentedNightlyScriptWorksWithOneServerDead() throws Exception {
         String page = Files.readString(Path.of(System.getProperty("shardfence.checkout"), "docs", "backup.md"));
@@ -167,7 +200,7 @@ class BackupRestoreTest {
                         "killed-run",
                         StopCommand.newBuilder()
                                 .setHold("nightly")
-                                .setReleaseAfterMs(1)
+                                .setReleaseAfterMs(600_000)
                                 .build());
         SOURCE.killNode(server);
         try {
@@ -180,6 +213,8 @@ class BackupRestoreTest {
             }
         } finally {
             SOURCE.getLocalCluster().startNode(server);
+            // Exit 3 would mean that the hold of the killed run ended before the script did.
+            SOURCE.runJson(0, "start", "--stop-id", "killed-run");
         }
 
         assertThat(SOURCE.runJson(0, "backup", "list", "--repository", backups.toString())

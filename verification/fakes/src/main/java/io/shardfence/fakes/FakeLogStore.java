@@ -82,11 +82,11 @@ public final class FakeLogStore implements LogStore {
         return image.getByteCount();
     }
 
-    /** The fake never copies entries, so its oldest entry holds all later space. */
     /** The delay of a fake commit does not depend on other I/O. */
     @Override
     public void setCommitListener(LongConsumer listener) {}
 
+    /** The fake never copies entries, so its oldest entry holds all later space. */
     @Override
     public void setByteLimit(long byteCount) {}
 

@@ -272,9 +272,9 @@ final class LivenessPhase {
         return isBlocked;
     }
 
-    /** A leaving replica may have no usable successor, or wait behind the unfinished moves to a faulty server. */
+    /** A lost or leaving replica may have no usable successor, or wait behind the unfinished moves to a faulty server. */
     private boolean needsFaultyNode(Topology topology, ShardInfo shard) {
-        if (hasFaultyTarget(shard) || Topologies.isChangingReplicas(shard)) {
+        if (Topologies.isChangingReplicas(shard)) {
             return hasFaultyTarget(shard);
         }
         return shard.getTargetReplicasList().containsAll(listUsableServers(topology))

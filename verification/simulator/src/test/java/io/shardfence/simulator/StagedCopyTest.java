@@ -21,8 +21,11 @@ import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import io.shardfence.simulator.workload.KeySpace;
+import io.shardfence.transfer.TransferProbe;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +163,30 @@ class StagedCopyTest {
         NodeFaults.powerOff(recipients).run();
 
         assertCommitsWithoutSnapshot();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void corruptFileAtAnySourceOfTheChainCostsNoSnapshot(int sourceIndex) {
+        SimulatedNode source =
+                sourceIndex == 0 ? cluster.findShardLeader(0).orElseThrow() : recipients.get(sourceIndex - 1);
+        FakeTableFiles files = getTableFiles(source);
+        beginSlowReshard();
+        Set<Long> knownIds = new HashSet<>(files.listIds());
+
+        // Each new file is damaged at once, and so before its verification.
+        simulation.waitUntil("a replica has fetched a corrupt file", () -> {
+            files.listIds().stream()
+                    .filter(knownIds::add)
+                    .forEach(id -> files.damageFile(id, FakeTableFiles.Damage.CORRUPT));
+            return countHits(TransferProbe.FETCHED_FILE_CORRUPT) > 0;
+        });
+
+        assertCommitsWithoutSnapshot();
+        for (int index = 0; index < ROW_COUNT; index++) {
+            assertThat(runOperation(OPERATION_KIND_GET, index, ByteString.EMPTY).value())
+                    .isEqualTo(VALUE);
+        }
     }
 
     @Test

@@ -72,8 +72,6 @@ class RandomClustersTest {
                 failures.add("seed " + seed + ": " + e.getMessage());
             }
         }
-        System.out.println("OUT ratio " + (double) movedBytes / (double) requiredBytes);
-        failures.forEach(f -> System.out.println("OUT " + f.replace('\n', ' ')));
         assertThat(failures).isEmpty();
         assertThat((double) movedBytes / (double) requiredBytes).isBetween(1.0, maxMoveRatio);
     }
