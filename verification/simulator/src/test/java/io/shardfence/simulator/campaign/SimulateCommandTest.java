@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.shardfence.simulator.Race;
 import io.shardfence.simulator.SeededRun;
 import io.shardfence.simulator.cluster.RuleSet;
 import java.io.PrintWriter;
@@ -69,9 +70,11 @@ class SimulateCommandTest {
     }
 
     @Test
-    void listsSixteenRaces() throws Exception {
+    void listsEveryRace() throws Exception {
         assertThat(runCommand("--list-races", "--json")).isZero();
-        assertThat(readJson().findValuesAsText("name")).hasSize(16).contains("stop-without-drain", "old-disk-votes");
+        assertThat(readJson().findValuesAsText("name"))
+                .hasSize(Race.values().length)
+                .contains("stop-without-drain", "old-disk-votes");
     }
 
     @ParameterizedTest
