@@ -13,7 +13,14 @@ from blackbox.clients.cli import Cli
 from blackbox.clients.cluster_file import ClusterFile
 from blackbox.faults.injector import Injector
 from blackbox.faults.local_cluster import LocalCluster
-from blackbox.faults.scenarios import BULK_SCENARIOS, DEFAULT_CHUNK_COUNT, DENSE_CHUNK_COUNT, DENSE_ROW_BYTES, SCENARIOS
+from blackbox.faults.scenarios import (
+    BULK_SCENARIOS,
+    DEFAULT_CHUNK_COUNT,
+    DENSE_CHUNK_COUNT,
+    DENSE_ROW_BYTES,
+    SCENARIOS,
+    SERVER_COUNTS,
+)
 from blackbox.record import Record, load_record, save_record
 from blackbox.recorder import Recorder
 from blackbox.report import print_report
@@ -45,14 +52,19 @@ def parse_arguments() -> argparse.Namespace:
         help="the launcher",
     )
     parser.add_argument("--record", type=Path, metavar="FILE", help="save the record here, even if the run passes")
-    return parser.parse_args()
+    parser.add_argument("--dense-mib", type=int, default=0, help="rows to load first, with --cluster (default: 0)")
+    parser.add_argument("--repository", help="a new backup repository that every server reaches; --cluster requires it")
+    arguments = parser.parse_args()
+    if arguments.cluster and not arguments.repository:
+        parser.error("--cluster requires --repository")
+    return arguments
 
 
 def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) -> Record:
     with ExitStack() as cleanup:
         dense_row_bytes = DENSE_ROW_BYTES.get(arguments.scenario, 0)
         chunk_count = DENSE_CHUNK_COUNT if dense_row_bytes else DEFAULT_CHUNK_COUNT
-        cluster = LocalCluster(cli, directory / "cluster", chunk_count)
+        cluster = LocalCluster(cli, directory / "cluster", chunk_count, SERVER_COUNTS.get(arguments.scenario, 3))
         cleanup.callback(cluster.close)
         for node in cluster.file.nodes:
             cluster.start_node(node, bootstrap=node.role == "coordinator")
@@ -67,14 +79,18 @@ def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) ->
             cluster.require_running()
 
         bulk_rate_mib_s = arguments.bulk_rate if arguments.scenario in BULK_SCENARIOS else 0
-        Recorder(session, arguments.clients, bulk_rate_mib_s, dense_row_bytes).record_run(inject_faults)
+        repository = arguments.repository or str(directory / "repository")
+        Recorder(session, arguments.clients, bulk_rate_mib_s, dense_row_bytes, repository).record_run(inject_faults)
         return session.record
 
 
 def record_running_cluster(arguments: argparse.Namespace, cli: Cli, directory: Path) -> Record:
     session = Session(cli, ClusterFile(arguments.cluster.resolve()), arguments.seed, directory)
     session.faults_end_s += arguments.duration
-    Recorder(session, arguments.clients, arguments.bulk_rate).record_run(lambda: time.sleep(arguments.duration))
+    recorder = Recorder(
+        session, arguments.clients, arguments.bulk_rate, arguments.dense_mib << 20, arguments.repository
+    )
+    recorder.record_run(lambda: time.sleep(arguments.duration))
     return session.record
 
 

@@ -61,7 +61,7 @@ class Query:
 
 @dataclass
 class Backup:
-    """A successful backup: one header for each file, and the rows of this run's keys."""
+    """A successful backup: one header for each snapshot file, and the rows of this run's keys."""
 
     begin_s: float
     end_s: float
@@ -114,6 +114,7 @@ class Record:
     expectations: list[Expectation] = field(default_factory=list)
     # On other keys than `operations`. Those of one client are listed in the order of sending.
     ordered_operations: list[Operation] = field(default_factory=list)
+    repository_backups: list[Backup] = field(default_factory=list)
 
     def get_queries(self, kind: str) -> list[Query]:
         return [query for query in self.queries if query.kind == kind]
@@ -122,7 +123,7 @@ class Record:
         self.expectations.append(Expectation(promise, description, actual, list(allowed)))
 
 
-FORMAT_HEADER = {"format": "shardfence-blackbox", "version": 2}
+FORMAT_HEADER = {"format": "shardfence-blackbox", "version": 3}
 
 
 def save_record(record: Record, path: Path) -> None:

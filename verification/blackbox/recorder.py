@@ -15,20 +15,25 @@ from blackbox.workloads.interruptions import interrupt_backup, interrupt_restore
 from blackbox.workloads.keys import KeySpace
 from blackbox.workloads.operators import Operator
 from blackbox.workloads.pipelines import OrderedClient, PipelineWorkload, StreamWriter
+from blackbox.workloads.repository import RepositoryOperator
 from blackbox.workloads.resends import create_resending_clients
+from blackbox.workloads.scrubs import require_equal_replicas
 
 STEP_DOWN_INTERVAL_S = 3.0
 PAGE_LIMIT = 10_000
 
 
 class Recorder:
-    def __init__(self, session: Session, client_count: int, bulk_rate_mib_s: float, dense_row_bytes: int = 0) -> None:
+    def __init__(
+        self, session: Session, client_count: int, bulk_rate_mib_s: float, dense_row_bytes: int, repository: str
+    ) -> None:
         self.session = session
         self.client_count = client_count
         self.bulk_rate_mib_s = bulk_rate_mib_s
         self.keys = KeySpace(session.prefix)
         self.dense_writers = create_dense_writers(session, self.keys, dense_row_bytes) if dense_row_bytes else []
         self.backups = BackupOperator(session)
+        self.repository = RepositoryOperator(session, repository)
         self.operator = Operator(session, "main")
         self.scanner = DataClient(session, self.keys, "scanner")
         self.jobs_finished = Event()
@@ -43,7 +48,7 @@ class Recorder:
             list(pool.map(DenseWriter.load_rows, self.dense_writers))
         background = [self.start_loop(self.step_down, self.jobs_finished)]
         background += [self.start_loop(run_round, self.jobs_finished) for run_round in self.create_data_rounds()]
-        rounds = [self.observe_cluster, self.scan_keys, self.backups.run_round]
+        rounds = [self.observe_cluster, self.scan_keys, self.backups.run_round, self.repository.run_round]
         rounds += [Operator(session, f"stop-{index}").run_stop_round for index in range(2)]
         rounds += [Operator(session, f"job-{index}").run_job_round for index in range(2)]
         operators = [self.start_loop(run_round, session.finishing) for run_round in rounds]
@@ -56,7 +61,14 @@ class Recorder:
         self.jobs_finished.set()
         for thread in background:
             thread.join()
+        self.run_guarded(lambda: require_equal_replicas(session))
         self.run_guarded(lambda: self.read_final_state(base_version))
+        self.check_restores()
+
+    def check_restores(self) -> None:
+        session = self.session
+        if session.record.repository_backups:
+            self.run_guarded(self.repository.restore_backup)
         if self.backups.directories:
             self.run_guarded(self.backups.verify_damaged_copies)
             self.run_guarded(self.backups.restore_backup)
@@ -118,6 +130,7 @@ class Recorder:
     def finish_operators(self) -> None:
         self.operator.run_final_jobs()
         self.session.wait_until("a successful backup", self.backups.try_backup)
+        self.session.wait_until("a successful backup to the repository", self.repository.try_backup)
 
     def read_final_state(self, base_version: int) -> None:
         session = self.session

@@ -1,7 +1,8 @@
 """Turns each backup into a read of every key.
 
 A snapshot is one instant of its shard. So all of a shard's keys are read after the start of the newest write that the
-snapshot contains, and not merely after the start of the backup.
+snapshot contains, and not merely after the start of the backup. A backup to a repository is one instant of the whole
+cluster. It has no headers, so all keys have the owner None and share one cut time.
 """
 
 from blackbox.clients.positions import get_chunk_index, get_position
@@ -29,9 +30,10 @@ class BackupReader:
 
     def create_read(self, key: str) -> Operation:
         times_s, value = (self.get_cut_time_s(key), self.backup.end_s), self.backup.rows.get(key)
-        return Operation("get", key, None, *times_s, result=value, node="backup", client="backup")
+        client = "backup" if self.backup.headers else "repository backup"
+        return Operation("get", key, None, *times_s, result=value, node="backup", client=client)
 
 
 def create_backup_readers(record: Record) -> list[BackupReader]:
     write_times_s = {each.value: each.begin_s for each in record.operations + record.ordered_operations if each.value}
-    return [BackupReader(backup, write_times_s) for backup in record.backups]
+    return [BackupReader(backup, write_times_s) for backup in record.backups + record.repository_backups]

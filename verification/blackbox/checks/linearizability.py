@@ -73,7 +73,7 @@ def check_linearizability(record: Record) -> Iterator[str]:
     for operation in record.operations:
         operations_by_key[operation.key].append(operation)
     backups = create_backup_readers(record)
-    backup_keys = {key for backup in record.backups for key in backup.rows}
+    backup_keys = {key for reader in backups for key in reader.backup.rows}
     for key in sorted(operations_by_key.keys() | (backup_keys - {each.key for each in record.ordered_operations})):
         operations = operations_by_key[key] + [backup.create_read(key) for backup in backups]
         if impossible := find_impossible_operation(operations):

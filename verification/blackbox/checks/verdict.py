@@ -49,6 +49,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "terms": max(terms, default=0) - min(terms, default=0),
         "scans": len(record.scans),
         "backups": len(record.backups),
+        "repository backups": len(record.repository_backups),
         "restores": sum(each.promise == "restore" and each.allowed == [[]] for each in record.expectations),
     }
 

@@ -64,12 +64,11 @@ class Injector:
         self.wait_for_traffic()
 
     def choose_node(self, role: str) -> Node:
-        """Returns the coordinator leader or a random server."""
-        nodes = self.cluster.file.get_nodes(role)
+        """Returns the coordinator leader or a random running server."""
         if role == "server":
-            return self.random.choice(nodes)
+            return self.random.choice(self.cluster.get_running_nodes(role))
         leader = self.session.run_query("/v1/status")["leader"]
-        return next(node for node in nodes if node.name == leader)
+        return next(node for node in self.cluster.file.nodes if node.name == leader)
 
     def stop_and_start(self, faulty_nodes: list[Node]) -> None:
         """Sends a stop just after a fault, to an unaffected node if there is one, and releases it."""

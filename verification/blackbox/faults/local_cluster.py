@@ -26,13 +26,17 @@ def find_base_port() -> int:
 
 
 class LocalCluster:
-    def __init__(self, cli: Cli, directory: Path, chunk_count: int) -> None:
+    def __init__(self, cli: Cli, directory: Path, chunk_count: int, server_count: int) -> None:
         self.cli = cli
         self.directory = directory
-        shape = f"--hosts 127.0.0.1,127.0.0.1,127.0.0.1 --coordinators 3 --shards 8 --chunks {chunk_count}".split()
+        hosts = ",".join(["127.0.0.1"] * server_count)
+        shape = f"--hosts {hosts} --coordinators 3 --shards 8 --chunks {chunk_count}".split()
         cli.require_success("init", "--dir", directory, "--base-port", find_base_port(), *shape)
         self.file = ClusterFile(directory / "cluster.yaml")
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def get_running_nodes(self, role: str | None = None) -> list[Node]:
+        return [node for node in self.file.nodes if node.name in self.processes and role in (None, node.role)]
 
     def start_node(self, node: Node, bootstrap: bool = False) -> None:
         command = [str(self.cli.launcher), node.role, "--node", node.name, "--cluster", str(self.file.path)]

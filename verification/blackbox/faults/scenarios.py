@@ -3,13 +3,20 @@
 from collections.abc import Callable
 from contextlib import ExitStack
 
-from blackbox.faults import disks, membership, overload, quorum_loss, transfers
+from blackbox.faults import damage, dead_server, disks, membership, overload, quorum_loss, transfers
 from blackbox.faults.injector import Injector
 from blackbox.faults.replica_reads import read_replicas
 
 ROLES = ("coordinator", "server")
 BULK_SCENARIOS = ("bulk",)
-DENSE_ROW_BYTES = {"dense": 320 << 20, "dense-membership": 200 << 20, "dense-short": 64 << 20}
+DENSE_ROW_BYTES = {
+    "dense": 320 << 20,
+    "dense-membership": 200 << 20,
+    "dense-short": 64 << 20,
+    "dense-damage": 320 << 20,
+    "dense-dead-server": 200 << 20,
+}
+SERVER_COUNTS = {"dense-damage": 6, "dense-dead-server": 6}
 DENSE_CHUNK_COUNT = 64
 DEFAULT_CHUNK_COUNT = 512
 
@@ -93,6 +100,23 @@ def run_dense(injector: Injector, _: ExitStack) -> None:
     injector.kill_all_nodes()
 
 
+def run_dense_damage(injector: Injector, _: ExitStack) -> None:
+    """A flip can hit an arriving file after its verification, so each round damages the disk of only one server."""
+    for _round in range(2):
+        damage.damage_copies(injector, "exported", injector.cluster.get_running_nodes("server"))
+        node = injector.choose_node("server")
+        damage.damage_copies(injector, "arriving", [node])
+        damage.damage_stored_files(injector, node)
+        damage.damage_rebuild(injector, node)  # Also discards any damage that no read has met.
+    injector.kill_all_nodes()
+
+
+def run_dense_dead_server(injector: Injector, _: ExitStack) -> None:
+    dead_server.lose_server_and_restart(injector)
+    transfers.revert_disk(injector, lambda: interrupt_copies(injector))
+    damage.damage_rebuild(injector, injector.choose_node("server"))
+
+
 def run_dense_membership(injector: Injector, cleanup: ExitStack) -> None:
     """With four servers, a donor's leader need not be a member of the recipient."""
     run_membership(injector, cleanup)
@@ -120,6 +144,8 @@ SCENARIOS: dict[str, Callable[[Injector, ExitStack], None]] = {
     "bulk": run_bulk,
     "crashes": run_crashes,
     "dense": run_dense,
+    "dense-damage": run_dense_damage,
+    "dense-dead-server": run_dense_dead_server,
     "dense-membership": run_dense_membership,
     "dense-short": run_dense_short,
     "disks": run_disks,

@@ -13,7 +13,7 @@ Interruption = Callable[[Injector, Node], None]
 
 
 def choose_peer(injector: Injector, node: Node) -> Node:
-    return injector.random.choice([each for each in injector.cluster.file.get_nodes("server") if each != node])
+    return injector.random.choice([each for each in injector.cluster.get_running_nodes("server") if each != node])
 
 
 def restart_nodes(injector: Injector, nodes: list[Node]) -> None:
@@ -32,7 +32,7 @@ def pause_node(injector: Injector, node: Node) -> None:
 INTERRUPTIONS: dict[str, Interruption] = {
     "kill -9 of the receiver": lambda injector, node: restart_nodes(injector, [node]),
     "kill -9 of a peer": lambda injector, node: restart_nodes(injector, [choose_peer(injector, node)]),
-    "kill -9 of every process": lambda injector, _: restart_nodes(injector, injector.cluster.file.nodes),
+    "kill -9 of every process": lambda injector, _: restart_nodes(injector, injector.cluster.get_running_nodes()),
     "kill -9 of the coordinator": lambda injector, _: restart_nodes(injector, [injector.choose_node("coordinator")]),
     "SIGSTOP of the receiver": pause_node,
     "SIGSTOP of a peer": lambda injector, node: pause_node(injector, choose_peer(injector, node)),

@@ -80,5 +80,6 @@ def create_correct_record() -> Record:
         Operation("set", RESEND_KEY, "v6", 74, 75, result=True, client="resend"),
         Operation("get", RESEND_KEY, None, 76, 77, result="v6", client="resend"),
     ]
+    record.repository_backups = [Backup(67, 68, [], {KEY: "v1"})]
     record.add_expectation("restore", "rows that differ from the backup", [], [])
     return deepcopy(record)

@@ -8,6 +8,7 @@ from pathlib import Path
 from blackbox.checks.verdict import CHECKS, find_violations
 from blackbox.record import Json, Operation, Record, load_record, save_record
 from blackbox.tests.correct_record import CHUNKS, HOT_KEY, KEY, create_attempt, create_correct_record
+from blackbox.workloads.keys import KeySpace
 
 
 def get_reply(record: Record, kind: str, index: int = 0) -> Json:
@@ -36,6 +37,16 @@ def add_torn_snapshot(record: Record) -> None:
         Operation("set", "second", "v5", 65.3, 65.4, result=True),
     ]
     record.backups[0].rows["second"] = "v5"
+
+
+def add_torn_cut(record: Record) -> None:
+    """Writes a key of each chunk in turn during the repository backup, which holds only the second."""
+    tags = KeySpace("run").tags
+    record.operations += [
+        Operation("set", tags[0], "v4", 67.1, 67.2, result=True),
+        Operation("set", tags[-1], "v5", 67.3, 67.4, result=True),
+    ]
+    record.repository_backups[0].rows[tags[-1]] = "v5"
 
 
 DEFECTS: list[tuple[str, str, Callable[[Record], object]]] = [
@@ -87,6 +98,14 @@ DEFECTS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("linearizability", "backup lacks a write", lambda record: record.backups[0].rows.clear()),
     ("linearizability", "backup invents a row", lambda record: record.backups[0].rows.update(other="v2")),
     ("linearizability", "snapshot is not one instant", add_torn_snapshot),
+    ("linearizability", "repository backup is not one instant", add_torn_cut),
+    ("linearizability", "repository backup lacks a write", lambda record: record.repository_backups[0].rows.clear()),
+    (
+        "linearizability",
+        "repository backup invents a row",
+        lambda record: record.repository_backups[0].rows.update(other="v2"),
+    ),
+    ("coverage", "no repository backup", lambda record: record.repository_backups.clear()),
     ("order", "swapped writes", lambda record: setattr(record.ordered_operations[2], "result", "v2")),
     ("order", "backup holds a later write", lambda record: record.backups[0].rows.update({HOT_KEY: "v3"})),
     (

@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+from blackbox.clients.cli import CliResult
 from blackbox.clients.cluster_file import ClusterFile
 from blackbox.clients.positions import get_chunk_index, get_position
 from blackbox.clients.resp import RespConnection
@@ -33,15 +34,21 @@ class BackupOperator:
         result = session.cli.run_command(
             "backup", "--output", directory, "--hold", self.hold, "--cluster", session.cluster.path
         )
-        session.record.add_expectation("backup", f"exit code of backup: {result}", result.exit_code, 0, 75)
-        if result.exit_code != 0:
-            session.decide_command("start", session.create_id("start"), {"hold": self.hold})
+        if not self.accept_result(result):
             return False
         session.record.backups.append(self.read_backup(directory, Backup(begin_s, time.monotonic(), [], {})))
         self.directories.append(directory)
         if len(self.directories) > 2:
             shutil.rmtree(self.directories.pop(0))
         return True
+
+    def accept_result(self, result: CliResult) -> bool:
+        """Returns whether the backup succeeded, and releases any hold that a failed one left."""
+        session = self.session
+        session.record.add_expectation("backup", f"exit code of backup: {result}", result.exit_code, 0, 75)
+        if result.exit_code != 0:
+            session.decide_command("start", session.create_id("start"), {"hold": self.hold})
+        return result.exit_code == 0
 
     def read_backup(self, directory: Path, backup: Backup) -> Backup:
         for path in directory.glob("*.snapshot"):
@@ -78,15 +85,18 @@ class BackupOperator:
         original.write_bytes(content)
 
     def restore_backup(self) -> None:
-        """Restores the last backup twice into a cluster with other shard and chunk counts, and compares the rows."""
-        cli, record, target = self.session.cli, self.session.record, self.session.directory / "restored"
+        self.restore_rows((str(self.directories[-1]),), self.session.record.backups[-1].rows)
+
+    def restore_rows(self, source: tuple[str, ...], expected_rows: dict[str, str]) -> None:
+        """Restores `source` twice into a cluster with other shard and chunk counts, and compares the rows."""
+        cli, record, target = self.session.cli, self.session.record, self.session.directory / f"{self.hold}-restored"
         shape = "--coordinators 1 --servers 1 --replicas 1 --shards 2 --chunks 37".split()
         cli.require_success("local", "up", "--dir", target, *shape)
         try:
             for description in ("restore", "repeated restore"):
-                result = cli.run_command("restore", self.directories[-1], "--cluster", target / "cluster.yaml")
+                result = cli.run_command("restore", *source, "--cluster", target / "cluster.yaml")
                 record.add_expectation("restore", f"exit code of {description}: {result}", result.exit_code, 0)
-            self.compare_rows("restore", ClusterFile(target / "cluster.yaml"), record.backups[-1].rows)
+            self.compare_rows("restore", ClusterFile(target / "cluster.yaml"), expected_rows)
         finally:
             cli.require_success("local", "down", "--dir", target)
         shutil.rmtree(target)

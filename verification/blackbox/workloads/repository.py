@@ -1,0 +1,41 @@
+"""Full and incremental backups to a repository under load. `export` supplies the rows of each."""
+
+import json
+import time
+
+from blackbox.record import Backup
+from blackbox.session import Session
+from blackbox.workloads.backups import BackupOperator
+from blackbox.workloads.keys import decode_value
+
+
+class RepositoryOperator(BackupOperator):
+    def __init__(self, session: Session, repository: str) -> None:
+        super().__init__(session)
+        self.hold = f"{session.prefix}-repository"
+        self.source = "--repository", repository
+
+    def try_backup(self) -> bool:
+        session, begin_s = self.session, time.monotonic()
+        result = session.cli.run_command("backup", *self.source, "--hold", self.hold, "--cluster", session.cluster.path)
+        backup = Backup(begin_s, time.monotonic(), [], {})
+        if not self.accept_result(result):
+            return False
+        path = session.directory / "export.jsonl"
+        session.cli.require_success("export", *self.source, "--output", path)
+        with path.open(encoding="utf-8") as lines:
+            for row in (json.loads(line) for line in lines if f'"{session.prefix}:' in line):
+                if row["key"] in backup.rows:
+                    backup.misplaced_keys.append(row["key"])
+                backup.rows[row["key"]] = str(decode_value(row.get("value", "not UTF-8")))
+        path.unlink()
+        session.record.add_expectation("backup", "repeated keys in an export", backup.misplaced_keys[:5], [])
+        session.record.repository_backups.append(backup)
+        return True
+
+    def restore_backup(self) -> None:
+        """Prunes first, which must keep every file that the newest backup needs."""
+        for arguments in (["backup", "prune", "--keep", "1"], ["verify"]):
+            result = self.session.cli.run_command(*arguments, *self.source)
+            self.session.record.add_expectation("verify", f"exit code of {arguments}: {result}", result.exit_code, 0)
+        self.restore_rows(self.source, self.session.record.repository_backups[-1].rows)
