@@ -56,6 +56,12 @@ def run_disks(injector: Injector, _: ExitStack) -> None:
             disks.replace_disk(injector, role, "empty")
 
 
+def run_dead_voter(injector: Injector, _: ExitStack) -> None:
+    for kind in ("old", "empty"):
+        dead_server.crash_beside_revoked_server(injector, kind)
+        dead_server.reuse_shutdown_token(injector)
+
+
 def run_full_disk(injector: Injector, cleanup: ExitStack) -> None:
     for role in ROLES:
         disks.fill_disk(injector, role, cleanup)
@@ -112,7 +118,7 @@ def run_dense_damage(injector: Injector, _: ExitStack) -> None:
 
 
 def run_dense_dead_server(injector: Injector, _: ExitStack) -> None:
-    dead_server.lose_server_and_restart(injector)
+    dead_server.lose_server_in_crash(injector)
     transfers.revert_disk(injector, lambda: interrupt_copies(injector))
     damage.damage_rebuild(injector, injector.choose_node("server"))
 
@@ -143,6 +149,7 @@ SCENARIOS: dict[str, Callable[[Injector, ExitStack], None]] = {
     "short": run_short,
     "bulk": run_bulk,
     "crashes": run_crashes,
+    "dead-voter": run_dead_voter,
     "dense": run_dense,
     "dense-damage": run_dense_damage,
     "dense-dead-server": run_dense_dead_server,

@@ -1,11 +1,11 @@
-"""The operator's part after a restart of all live nodes beside a dead server."""
+"""The operator's part after a crash of all nodes that one server does not survive."""
 
 from blackbox.record import Json
 from blackbox.session import Session
 
 
 def recover_halted_groups(session: Session, dead_name: str) -> None:
-    """Exactly the shards of `dead_name` must wait, and `status` must say so. Then it runs `recover --trust-disks`."""
+    """Only shards of `dead_name` may wait, and `status` must say so. Then it runs `recover --trust-disks`."""
     add_expectation = session.record.add_expectation
 
     def try_settled_state() -> tuple[Json, list[Json]] | None:
