@@ -113,3 +113,85 @@ properties and the black-box check. The verdicts are reasoning from the diffs. T
 | `AdminRoutesTest` exempts `step_down` and `trust_disks` | **Valid.** They are new audit records, not requests. |
 | Deleted: `CopyAdmissionTest`, `CopyWindowTest`, `GarbageCollectorTest`, `RowDigestCacheTest`, `DiskSpaceGuardTest`, the RocksDB log's cases, two cases of `MoveTest`, one of `ShardReplicaTest`, the exchange cases of the state store | **Deleted mechanisms.** `PacingTest`, `SpaceReclamationTest` and `ByteSampleTest` test their successors. |
 | The black-box `full-disk` expects a node to stay up | **A changed promise**, rewritten by the model that did this review, so it has had no second review. |
+
+## From release 0.3.0 to 0.4.0
+
+**Method.** A model that wrote none of the changes read the diff since e40c0ae of every modified or deleted test, the fakes, the simulator, the checker and the
+black-box check. Of the rewritten `tables.pml` it read the later half, with the properties, and the list of races. It wrote the restorations below, which have had no second review.
+
+**Result.** No liveness timeout was raised and no seed was dropped. Both tests that 0.3.0 had weakened are restored. Six checks had become weaker, and were tightened.
+Both the old and the new liveness check excuse [one real stall](#faults-that-the-review-found).
+
+### The tests that 0.3.0 had weakened
+
+| Change | Verdict |
+|---|---|
+| `WrongDisks` no longer waits until a recovered log is applied | **Stricter** than before c9705ff. The condition is the earlier one, and any number of nodes may now lose table files at once. |
+| The black-box `full-disk` requires a blocked log | **Stricter** than before 457557a, since it also keeps the 20 s of a full disk. It repeats the setup until the log blocks, but no check. Read, not run. |
+| `LivenessPhase` reads the topology | It matches no status text. Ending the permanent faults and then requiring balance is **stricter**. One condition was weaker: see the next table. |
+
+### Weaker, and tightened
+
+| Change | What was lost | Now |
+|---|---|---|
+| `LivenessPhase` counted every shard with a faulty member as blocked, even with no change running and a successor free | Beside a dead server almost any replica work was excused, such as a repair that never begins | A shard must have no usable successor, or a change with a faulty target must be running, as in 0.3.0. Seeds 1 to 3,000, 21,028, 62,887 and 80,950 pass. |
+| `PacerTest` was deleted | The order of grants, the operator's limit, the minimum rate and the idle store's rate still exist | Four cases are back. Two expectations follow the token bucket: a removed limit acts within 50 ms, not 1 ms, and a cancelled grant keeps its charge. The cancelled grant therefore has 0 bytes, as it has in every caller that cancels one. |
+| `TableTransfersTest` no longer expects a fetch to try another source after a corrupt file | The copy now retries, and only random seeds tested that | `StagedCopyTest` corrupts a file at each node of the chain, and requires a commit with every row and no snapshot. |
+| `BackupRestoreTest` sends SIGTERM during the cut | No file exists yet, so "leaves no file" could not fail | `interruptedDownloadLeavesNoFile` interrupts once files exist. |
+| The nightly script's leftover hold expired after 1 ms | The script never met that hold | The hold lasts through both runs. |
+
+### Other changes
+
+| Change | Verdict |
+|---|---|
+| `LivenessPhase` accepts moves queued behind a faulty target, and a removal job that they block | **As strict.** 0.3.0 accepted both, when a removal was no job. Both must now end once the faults do. |
+| The backlog of a capped link departs when the faults end | **A valid correction, with slightly less coverage.** The fault outlasted its end by minutes, so the liveness phase lacked its precondition. Very late messages now arrive only in the fault phase. |
+| `Quiescence` subtracts delete records | **As strict** on rows. Only the records of retained versions are subtracted, and the product says which those are. |
+| Three more fault kinds, backups in a third of the seeds, shutdown tokens, a short grace period for absent members | **Stricter,** although each older fault is drawn a little less often. |
+| `FullDiskTest.jobFreesADonor…` shrinks the disks by 64 KiB after filling them | **A valid correction, and stricter.** Writes stop about 23 KB below the reserve, and a later log compaction can free 58 KB, after which a write rightly succeeds. Without the line the precondition fails in seeds 3 and 11 of 12, so it depended on the schedule. |
+| `FullDiskTest`: a donor without space for its table file | **A deleted mechanism.** Exports are in memory, and the move must now commit. |
+| `FullDiskTest.replicaLeavesASmallDisk…`, `RegressionTest`, `HealingTest`, `TopologyDriverTest` and `CapacityTest` release the hold, or force a removal | **As strict on a changed promise.** A hold now pauses optional moves. Repairs are still tested under the hold. No record shows that the `RegressionTest` case still fails without its fix. |
+| `ScrubTest`: three different replicas need two emptied disks | **A valid correction.** The old case required a replica and its own copy to outvote the third. |
+| `ScrubTest`: damage on every replica | **Stricter.** All three must be reported, with the remedy. |
+| `FakeStateStore`: a blocking read of a damaged block throws, and no longer crashes the process | **Follows the real store,** for which `RocksStateStoreTest` shows the same. |
+| `TableCopyTest`, `TableTransfersTest`, `RandomTransferTest`, `DiskTableFilesTest`, `FakeTableFiles` and `tables.pml` lose labels, retention, shared fetches, skipping and the urgent rate | **Deleted mechanisms.** The remaining bounds and seeds are unchanged. A file lost while it arrives now fails at its verification. |
+| Deleted: `PacingTest` and its queueing model | **A deleted mechanism.** `DiskControllerTest` and the window cases bound each queue. No test now bounds users' p99 for link and disk together; only benchmarks measure it. |
+| `StateStoreContractTest` | **As strict** for RocksDB, whose file is still checked after two ingestions. The table prefix is shorter. |
+| `flushThatFindsNoSpace…` deletes only symbolic links | **A valid correction.** It could delete a real table file. |
+| `BatchLoaderTest` | **The new contract.** `RetryingSender` retries, and what still fails ends the load. |
+| `TableLaneTest`, `RandomFaultTest`, `RecoveryTest`, `RandomClustersTest`, `WebPageTest` | **Stricter.** The extra 10 s in `RandomFaultRun` apply only to its added runs. |
+| `MoveSchedulingTest` allows a slow pair 2 moves, not 1 | The case is new, and failed as first committed. 0.3.0 put 11 there. |
+| `ApplyingTest`, `ForecastTest`, `ReplicaPlacementTest`, `DamagedFileTest`, `MigrationTest`, `DataDirectoryTest`, `SegmentedLogStoreTest`, `FakeDiskTest` | **As strict.** Names, formats or defaults changed. |
+
+### Faults that the review found
+
+1. **A server with a hung disk stalls removals and repairs.** It still sends heartbeats, so placement chooses it and never counts it as lost. In the simulator, with 6 servers and 24 shards,
+   one disk hung, and 30 s later another server was removed. After 300 s five changes still ran: two to the hung server, and three of shards that preferred it as leader.
+   Its own replicas were not rebuilt. The liveness phase excuses every change with a faulty target, and should stop doing so when this is fixed.
+2. **No test damages a table file between its verification and its ingestion.** The first form of the new `StagedCopyTest` case did so by accident, and the fake store ended
+   that node; the move committed on the other two. The case now damages a file as it begins to arrive. The real store was not tried.
+
+### Tests of the faults of 0.3.0
+
+"Seen" means that the review ran the test on e40c0ae, at most without the assertions on new fields, and saw it fail. The others use interfaces that it lacks.
+
+| Fault | Test | On e40c0ae |
+|---|---|---|
+| A flipped bit in an export | `ExportIntegrityTest` | Not run |
+| The scrub destroys the correct replica | `ScrubTest.replicaAndItsCopyDoNotOutvote…` | Seen, with a 5 s wait for the rebuild |
+| A large `DEL` | `LargeDeleteTest` | Seen |
+| A silent fallback from epoll | `ProcessEnvironmentTest.serverWithoutEpoll…` | Seen |
+| Unavailable with two of three servers | `StagedCopyTest.shardServesAgain…` | Seen |
+| Dead copies fill a disk | `StagedCopyTest.memberWithoutSpace…` | Seen |
+| Retained files slow each tick | `StagedCopyTest.noFileIsKeptForADeadMember` | Seen |
+| Locales | `ProcessEnvironmentTest.serverRunsInALocale…` | Seen |
+| A migration marks before it checks | `MigrationTest.aFailedTrialOfTheStores…` | Not run. **Its obstacle is the new check's own directory,** not a file system without direct I/O. |
+| The descriptor limit | `ProcessEnvironmentTest.idleConnections…` | Blocked waiting for a refusal; ended after 5 minutes |
+| `EIO` ends a node | `RocksStateStoreTest.onlyAFailedReadOfABlock…` | Not run. **It classifies a recorded text;** no test injects `EIO`. |
+| A leader's reads stall | `StatusTruthTest.leaderWhoseReadsHang…` | Not run |
+| Waiting for a file counts as lagging | `StagedCopyTest.slowMemberSlowsTheCopy…` | Seen |
+| Three damaged replicas | `DamagedFileTest.salvageSavesTheUnion…` | Not run |
+| Many snapshots starve `status` | `SnapshotStreamTest.concurrentStreamsShare…` | Seen |
+| A restore gives up under load | `RetryingSenderTest` | Not run. **No test overloads a whole restore.** |
+| A clock step hides a hold's age | `ClockStepTest`, two cases | Seen |
+| Writes dropped after a half-close | `RespHalfCloseTest`, TLS and an incomplete command | Seen. The reported plain `nc -N` script still gets errors, [by choice](abandoned-writes.md). |
