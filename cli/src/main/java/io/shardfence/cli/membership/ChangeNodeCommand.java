@@ -1,5 +1,7 @@
 package io.shardfence.cli.membership;
 
+import io.shardfence.cli.support.ClusterFileLock;
+import io.shardfence.cli.support.LeavingMarks;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ExitCodes;

@@ -1,4 +1,4 @@
-package io.shardfence.cli.membership;
+package io.shardfence.cli.support;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.config.ClusterFile;
@@ -24,7 +24,7 @@ public final class LeavingMarks {
         }
     }
 
-    static List<String> listKeptNodes(AdminClient admin) {
+    public static List<String> listKeptNodes(AdminClient admin) {
         return admin.getShards().getNodesList().stream()
                 .filter(node -> !node.getLeaving())
                 .map(NodeSummary::getName)

@@ -1,4 +1,4 @@
-package io.shardfence.cli.membership;
+package io.shardfence.cli.support;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** Serializes the processes that edit one cluster file. An edit replaces the file, so the lock is on another beside it. */
-final class ClusterFileLock implements AutoCloseable {
+public final class ClusterFileLock implements AutoCloseable {
     private static final long POLL_INTERVAL_MS = 20;
 
     private final FileChannel channel;
@@ -18,7 +18,7 @@ final class ClusterFileLock implements AutoCloseable {
         this.channel = channel;
     }
 
-    static ClusterFileLock acquireLock(Path clusterFile, Duration timeout) throws IOException, InterruptedException {
+    public static ClusterFileLock acquireLock(Path clusterFile, Duration timeout) throws IOException, InterruptedException {
         Path path = Path.of(clusterFile.toRealPath() + ".lock");
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         FileChannel channel = FileChannel.open(path, CREATE, WRITE);
