@@ -1,8 +1,8 @@
 package io.shardfence.cli.job;
 
 import io.shardfence.api.admin.AdminClient;
-import io.shardfence.cli.support.LeavingMarks;
 import io.shardfence.cli.support.ChangeCommand;
+import io.shardfence.cli.support.LeavingMarks;
 import io.shardfence.cli.support.OutcomeText;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.Command;

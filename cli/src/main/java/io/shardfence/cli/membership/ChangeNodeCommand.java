@@ -1,10 +1,10 @@
 package io.shardfence.cli.membership;
 
-import io.shardfence.cli.support.ClusterFileLock;
-import io.shardfence.cli.support.LeavingMarks;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
+import io.shardfence.cli.support.ClusterFileLock;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.LeavingMarks;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;

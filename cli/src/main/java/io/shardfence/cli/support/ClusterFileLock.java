@@ -18,7 +18,8 @@ public final class ClusterFileLock implements AutoCloseable {
         this.channel = channel;
     }
 
-    public static ClusterFileLock acquireLock(Path clusterFile, Duration timeout) throws IOException, InterruptedException {
+    public static ClusterFileLock acquireLock(Path clusterFile, Duration timeout)
+            throws IOException, InterruptedException {
         Path path = Path.of(clusterFile.toRealPath() + ".lock");
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         FileChannel channel = FileChannel.open(path, CREATE, WRITE);

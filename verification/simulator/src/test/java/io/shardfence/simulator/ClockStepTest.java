@@ -69,7 +69,10 @@ class ClockStepTest {
 
         assertThat(readHoldAgeS("first")).isBetween(170L, 205L);
         assertThat(placeHold("second").getClockTimeUs()).isCloseTo(getTrueTimeUs(), within(SECOND_US));
-        assertThat(simulation.readStatus().getClockOffsetsList()).hasSize(3);
+        exchangeHeartbeats();
+        assertThat(simulation.readStatus().getClockOffsetsList())
+                .hasSize(3)
+                .allSatisfy(offset -> assertThat(offset.getOffsetMs()).isCloseTo(-STEP_US / 1_000, within(60_000L)));
     }
 
     private long getTrueTimeUs() {
@@ -78,6 +81,11 @@ class ClockStepTest {
 
     private void setClockOffsets(long offsetUs) {
         cluster.getAllNodes().forEach(node -> node.setWallClockOffsetUs(offsetUs));
+        exchangeHeartbeats();
+    }
+
+    /** The leader knows a peer's clock only from its heartbeats. */
+    private void exchangeHeartbeats() {
         cluster.getScheduler().runFor(200);
     }
 
