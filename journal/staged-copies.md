@@ -66,6 +66,8 @@ exceeds the detection of a silent server (2 s) plus the stall timeout of a move 
 - Seed 19,999: a rebuild began again for ever. Its size estimate was 543 bytes, but write records made it 570 kB, so the
   [write allowance](rebuild-by-tables.md) never slowed the writes. The estimate now counts them.
 - Seed 88,987: a member stopped answering during its rebuild. Its last reply still said "rebuilding", so a job waited for ever. Only a responsive member now counts as rebuilding.
+- Seed 293,467: a server fell silent while its disk was full, and its last report blocked a drain for ever. A lost server's disk no longer counts.
+- Seed 268,881: the harness waited for a rebuild that a hold had paused. It now releases the hold. A paused rebuild would also have blocked every job's table files, so it counts as absent.
 - The replacement was to be smaller. `MissingTable`, labels and retention are gone (769 lines of main code), but gaps, rewinds, reports, the member
   rules and the sender's states took 963. What shrank is the number of states in which a replica waits for another.
 

@@ -10,10 +10,11 @@ public final class Groups {
 
     private Groups() {}
 
-    /** Returns whether {@code member} is being rebuilt, and has the disk space to finish. */
+    /** Returns whether {@code member} is being rebuilt, and is neither paused nor short of disk space. */
     public static boolean isRebuildAdvancing(MemberHealth member) {
         return member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
-                && member.getRebuild().getWait() != RebuildWait.REBUILD_WAIT_DISK_SPACE;
+                && member.getRebuild().getWait() != RebuildWait.REBUILD_WAIT_DISK_SPACE
+                && member.getRebuild().getWait() != RebuildWait.REBUILD_WAIT_PAUSED;
     }
 
     public static String formatName(int group) {

@@ -77,10 +77,10 @@ final class LivenessPhase {
         cluster.getTimeline().addLine(() -> "LIVENESS PHASE");
         cluster.getScheduler().repeat(RATE_CHECK_INTERVAL_MS, this::removeRateIfItLimitsARebuild);
         // A command that is still in flight may add a node or a shard, which must recover like the others.
-        simulation.startCluster();
+        recoverCluster();
         resolveCommands(Command::hasChangeNode);
         resolveCommands(Command::hasAddShards);
-        simulation.startCluster();
+        recoverCluster();
         beginMinorityFaults();
         simulation
                 .getRecorder()
@@ -139,6 +139,27 @@ final class LivenessPhase {
         });
     }
 
+    /** A hold or a paused job rightly pauses an optional rebuild, so the operators' limits then end early. */
+    private void recoverCluster() {
+        cluster.getAllNodes().forEach(SimulatedNode::start);
+        long checkTimeMs = cluster.getScheduler().getNowMs() + RATE_CHECK_INTERVAL_MS;
+        simulation.waitWhile(() -> {
+            if (cluster.getScheduler().getNowMs() >= checkTimeMs
+                    && hasWaitingRebuild(RebuildWait.REBUILD_WAIT_PAUSED)) {
+                removeLimits();
+                cluster.getScheduler().runFor(RATE_CHECK_INTERVAL_MS);
+            }
+            return simulation.findUnrecoveredPart();
+        });
+    }
+
+    private boolean hasWaitingRebuild(RebuildWait wait) {
+        return cluster.getMembers().stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getRaftHost().describeRebuilds().stream())
+                .anyMatch(rebuild -> rebuild.getWait() == wait);
+    }
+
     private void resolveCommands(Predicate<Command> filter) {
         for (Command command : simulation.getRecorder().getUnresolvedCommands()) {
             if (filter.test(command)) {
@@ -194,11 +215,7 @@ final class LivenessPhase {
 
     /** The workload's lowest rate, 2,000 bytes a second, also binds rebuilds, and a large one would outlast any timeout. */
     private void removeRateIfItLimitsARebuild() {
-        boolean limited = cluster.getMembers().stream()
-                .filter(SimulatedNode::isRunning)
-                .flatMap(node -> node.getRaftHost().describeRebuilds().stream())
-                .anyMatch(rebuild -> rebuild.getWait() == RebuildWait.REBUILD_WAIT_OPERATOR_RATE);
-        if (limited) {
+        if (hasWaitingRebuild(RebuildWait.REBUILD_WAIT_OPERATOR_RATE)) {
             Command command = Command.newBuilder()
                     .setId(createId())
                     .setUpdateSettings(Settings.newBuilder().setServerBytesPerSecond(0))

@@ -184,7 +184,7 @@ public final class Simulation {
                 .getHistory();
     }
 
-    private Optional<String> findUnrecoveredPart() {
+    Optional<String> findUnrecoveredPart() {
         Topology topology = cluster.getTopology();
         for (SimulatedNode node : cluster.getMembers()) {
             if (!node.isRecovered(topology)) {

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 
@@ -35,6 +36,7 @@ final class DiskSpace {
     private final StoredRatios ratios;
     private final Int2ObjectLinkedOpenHashMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
     private final long[] rowBytesByShard;
+    private final Set<Integer> lostServers;
 
     private static final class Server {
         final List<ShardInfo> shards = new ArrayList<>();
@@ -56,6 +58,7 @@ final class DiskSpace {
     DiskSpace(LeaderContext context, IntToLongFunction getIncomingBytes) {
         topology = context.state().getTopology();
         ratios = new StoredRatios(context);
+        lostServers = ServerStates.classifyServers(context, topology).lost();
         rowBytesByShard = new long[topology.getShardsCount()];
         for (ShardInfo shard : topology.getShardsList()) {
             rowBytesByShard[shard.getId()] =
@@ -132,7 +135,7 @@ final class DiskSpace {
         return ratios.toStoredBytes(shard, rowBytesByShard[shard]);
     }
 
-    /** Returns the rows for which the shard's fullest replica has room. */
+    /** Returns the rows for which the shard's fullest replica has room. A lost server would block moves for ever, so it does not count. */
     long getShardRoom(int shard, double limit) {
         return shard < topology.getShardsCount() ? computeShardRoom(shard, server -> limit) : Long.MAX_VALUE;
     }
@@ -158,7 +161,9 @@ final class DiskSpace {
                 : Long.MAX_VALUE;
         for (int index = 0; index < info.getReplicasCount(); index++) {
             int server = info.getReplicas(index);
-            roomBytes = Math.min(roomBytes, getServerRoom(server, getLimit.applyAsDouble(server)));
+            if (!lostServers.contains(server)) {
+                roomBytes = Math.min(roomBytes, getServerRoom(server, getLimit.applyAsDouble(server)));
+            }
         }
         return (long) ((double) roomBytes / ratios.getMedianRatio());
     }

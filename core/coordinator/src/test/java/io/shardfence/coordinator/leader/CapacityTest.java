@@ -34,6 +34,18 @@ class CapacityTest {
     }
 
     @Test
+    void fullDiskOfALostServerDoesNotBlockMoves() {
+        CoordinatorCluster cluster = createCluster(Specs.createSpec(3, 8, 0), 8, 10_000, 10_000, 130);
+        cluster.scheduler.runFor(2_000);
+        cluster.shards.deadServers.add(FIRST_SERVER + 2);
+        cluster.releaseInitialHold();
+
+        cluster.scheduler.runFor(90_000);
+
+        assertThat(cluster.getChunkCounts()).containsOnly(4);
+    }
+
+    @Test
     void disksOfDifferentSizesEndEquallyFull() {
         int[] diskMibs = {8_000, 8_000, 8_000, 12_000, 12_000, 16_000, 16_000, 20_000};
         CoordinatorCluster cluster = createCluster(Specs.createSpec(8, createEvenCounts(12, 80)), 960, diskMibs);
