@@ -1,25 +1,36 @@
 package io.shardfence.cli;
 
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.Ports;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.CredentialsGenerator;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.Limits;
 import io.shardfence.storage.rocks.BackgroundWork;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * Runs four nodes and the latency-sensitive commands in one JVM, so that the launcher can record which classes they load
- * and put those in a class data sharing archive. See journal/cli-startup.md.
+ * Runs five nodes, a move and the latency-sensitive commands in one JVM, so that the launcher can record which classes they
+ * load and put those in a class data sharing archive. See journal/cli-startup.md.
  */
 public final class StartupTraining {
+    private static final int VALUE_BYTES = 16 << 10;
+
+    /** Enough for half of the rows to travel as a table file. */
+    private static final int ROW_COUNT = 4 * Limits.MIN_TABLE_COPY_BYTES / VALUE_BYTES;
+
+    private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(1);
     private static final String BACKUP_PLACEHOLDER = "BACKUP";
     private static final List<String> COMMANDS = List.of(
             "stop",
@@ -30,7 +41,7 @@ public final class StartupTraining {
             "jobs",
             "abort job",
             "start",
-            "start --all",
+"start --all",
             "step-down",
             "moves",
             "history",
@@ -38,7 +49,8 @@ public final class StartupTraining {
             "drain 0 --dry-run",
             "backup --output " + BACKUP_PLACEHOLDER,
             "restore " + BACKUP_PLACEHOLDER,
-            "locate key");
+            "start --all",
+"locate key");
 
     private StartupTraining() {}
 
@@ -53,20 +65,41 @@ public final class StartupTraining {
             thread.setDaemon(true);
             thread.start();
         }
-        boolean succeeded = COMMANDS.stream().allMatch(command -> runCommand(command, file) == ExitCodes.OK);
+        boolean succeeded = COMMANDS.stream().allMatch(command -> runCommand(command, file) == ExitCodes.OK) && moveUnderLoad(file);
         // The nodes' shutdown hooks would only delay the launcher.
         BackgroundWork.cancelAndWait();
         Runtime.getRuntime().halt(succeeded ? ExitCodes.OK : ExitCodes.FAILED);
     }
 
+    /** A server's first move would otherwise parse and verify its classes on the logic thread, some during a freeze. */
+    private static boolean moveUnderLoad(ClusterFile file) {
+        try (ShardfenceClient client = ShardfenceClient.connect(file, WRITE_TIMEOUT)) {
+            IntStream.range(0, ROW_COUNT).mapToObj(row -> writeRow(client, row)).toList().forEach(CompletableFuture::join);
+            var exitCode = CompletableFuture.supplyAsync(
+                    () -> runCommand("reshard --id move --range 50%..100% --to 0 --wait", file), task -> new Thread(task).start());
+            for (int row = 0; !exitCode.isDone(); row = (row + 1) % ROW_COUNT) {
+                writeRow(client, row).join();
+            }
+            return exitCode.join() == ExitCodes.OK;
+        } catch (RuntimeException e) {
+            System.err.println("the move under load failed: " + e);
+            return false;
+        }
+    }
+
+    private static CompletableFuture<Void> writeRow(ShardfenceClient client, int row) {
+        return client.set(Integer.toString(row).getBytes(StandardCharsets.UTF_8), new byte[VALUE_BYTES]);
+    }
+
     private static ClusterFile createClusterFile(Path directory) {
-        int port = Ports.findFreeRange(9);
+        int port = Ports.findFreeRange(12);
         return new ClusterFileBuilder(directory.resolve("cluster.yaml"))
                 .addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", port, port + 1, 0)
                 .addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", port + 5, port + 6, 0)
                 .addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", port + 7, port + 8, 0)
                 .addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", port + 2, port + 3, port + 4)
-                .setCredentialsDirectory("credentials")
+                .addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", port + 9, port + 10, port + 11)
+.setCredentialsDirectory("credentials")
                 .setShardCount(2)
                 .setReplicaCount(1)
                 .build()

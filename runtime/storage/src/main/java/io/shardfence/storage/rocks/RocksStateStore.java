@@ -94,6 +94,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
         startReclamation(reclaimIntervalMs);
         threads.writer.submit(this::pollFlusher);
+if (options.partitionsTables()) { threads.exporters.submit(TableWriter::warmUp); }
     }
 
     @Override

@@ -55,6 +55,12 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         writer = new SstFileWriter(fileOptions, options);
     }
 
+    /** Loads JNA and seeds the generator, for which a process's first exports would all wait. */
+    static void warmUp() throws IOException {
+        new MemoryFile().close();
+        var unused = new TableChecksum().toTableFile(ID_GENERATOR.nextLong());
+    }
+
     /** Adds the cursor's value under {@code key}, or returns false if the file must end before it. */
     boolean addRow(byte[] key, RowCursor cursor) throws RocksDBException {
         if (lastKey == null) {
