@@ -30,6 +30,7 @@ final class DiskController {
     final DiskPacer pacer;
 
     private final Scheduler clock;
+    private final QueueDepthController queueDepth;
     private final RecentMinimum recentDurationsUs = new RecentMinimum();
     /** The counters at the ends of the recent intervals, oldest first. */
     private final List<Counters> history = new ArrayList<>();
@@ -46,7 +47,8 @@ final class DiskController {
 
     DiskController(Scheduler clock) {
         this.clock = clock;
-        pacer = new DiskPacer(new TokenBucket(clock), new TokenBucket(clock), this::recordDuration);
+        queueDepth = new QueueDepthController(clock);
+        pacer = new DiskPacer(new TokenBucket(clock), new TokenBucket(clock), this::recordDuration, queueDepth);
         history.add(readCounters());
     }
 
@@ -89,6 +91,7 @@ final class DiskController {
         double rate = budgetUs == Pacer.UNLIMITED_BUDGET_US ? Double.POSITIVE_INFINITY : cutBytesPerSecond * growth;
         pacer.reads().setRate(rate);
         pacer.writes().setRate(rate);
+        queueDepth.budgetUs = budgetUs;
     }
 
     /** A stall lowers the throughput of its own intervals, so a longer period since the last cut counts if it shows more. */

@@ -8,4 +8,11 @@ import java.util.function.LongConsumer;
  *
  * @param durationListener gets the microseconds that each read or write took
  */
-public record DiskPacer(TokenBucket reads, TokenBucket writes, LongConsumer durationListener) {}
+public record DiskPacer(TokenBucket reads, TokenBucket writes, LongConsumer durationListener, QueueDepthControl queueDepth) {
+    public static final int MAX_QUEUE_DEPTH = 6;
+
+    public interface QueueDepthControl {
+        /** Records the read or write of one full block, and returns how many operations may now be in flight. */
+        int recordBlock(boolean isWrite, long durationUs);
+    }
+}

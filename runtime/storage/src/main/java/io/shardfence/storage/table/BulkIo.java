@@ -24,7 +24,7 @@ final class BulkIo {
     /** The size of one read or write. */
     static final int BLOCK_BYTES = 512 << 10;
 
-    private static final int THREADS_PER_POOL = 3;
+    private static final int THREADS_PER_POOL = DiskPacer.MAX_QUEUE_DEPTH / 2;
     private static final long TIMEOUT_S = 60;
 
     /** Null in a process that is not a node. */
@@ -34,6 +34,7 @@ final class BulkIo {
     private final LongSupplier storeWriteCounter;
     private long storeWrittenByteCount;
     private final ThreadLocal<ByteBuffer> readBuffers;
+    private final IoSlots slots = new IoSlots();
     private final ExecutorService blockThreads = createPool();
 
     /** A paced verification holds its thread for long. */
@@ -88,7 +89,7 @@ final class BulkIo {
     void writeBlock(FileChannel channel, ByteBuffer block, int byteCount, long offset) throws IOException {
         ByteBuffer bytes = block.slice(0, roundUp(byteCount));
         chargeWrites(takeStoreWrittenBytes());
-        runPaced(DiskPacer::writes, byteCount, () -> {
+        runPaced(true, byteCount, () -> {
             while (bytes.hasRemaining()) {
                 channel.write(bytes, offset + bytes.position());
             }
@@ -99,7 +100,7 @@ final class BulkIo {
     ByteBuffer readBytes(FileChannel channel, long offset, int byteCount) throws IOException {
         int skippedBytes = (int) (offset % alignment);
         ByteBuffer buffer = readBuffers.get().clear().limit(roundUp(skippedBytes + byteCount));
-        runPaced(DiskPacer::reads, byteCount, () -> channel.read(buffer, offset - skippedBytes));
+        runPaced(false, byteCount, () -> channel.read(buffer, offset - skippedBytes));
         int end = Math.min(buffer.position(), skippedBytes + byteCount);
         return buffer.limit(end).position(Math.min(skippedBytes, end));
     }
@@ -116,11 +117,21 @@ final class BulkIo {
         }
     }
 
-    private void runPaced(Function<DiskPacer, TokenBucket> kind, int byteCount, Task operation) throws IOException {
-        awaitTurn(kind, byteCount);
+    private void runPaced(boolean isWrite, int byteCount, Task operation) throws IOException {
+        awaitTurn(isWrite ? DiskPacer::writes : DiskPacer::reads, byteCount);
+        slots.acquireUninterruptibly();
         long startNs = System.nanoTime();
-        operation.run();
-        recordDuration(System.nanoTime() - startNs);
+        try {
+            operation.run();
+        } finally {
+            slots.release();
+        }
+        long durationNs = System.nanoTime() - startNs;
+        recordDuration(durationNs);
+        DiskPacer current = pacer;
+        if (current != null && byteCount == BLOCK_BYTES) {
+            slots.setSlotCount(current.queueDepth().recordBlock(isWrite, TimeUnit.NANOSECONDS.toMicros(durationNs)));
+        }
     }
 
     private void awaitTurn(Function<DiskPacer, TokenBucket> kind, long byteCount) {

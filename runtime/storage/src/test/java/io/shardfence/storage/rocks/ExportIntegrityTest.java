@@ -53,7 +53,7 @@ class ExportIntegrityTest {
             if (readCount.incrementAndGet() == 4) {
                 flipBit(offset);
             }
-        }));
+        }, (isWrite, durationUs) -> 1));
 
         assertThat(driver.exportRows(ROWS, 2).failed()).isTrue();
 
