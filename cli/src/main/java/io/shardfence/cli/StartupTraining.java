@@ -41,7 +41,7 @@ public final class StartupTraining {
             "jobs",
             "abort job",
             "start",
-"start --all",
+            "start --all",
             "step-down",
             "moves",
             "history",
@@ -50,7 +50,7 @@ public final class StartupTraining {
             "backup --output " + BACKUP_PLACEHOLDER,
             "restore " + BACKUP_PLACEHOLDER,
             "start --all",
-"locate key");
+            "locate key");
 
     private StartupTraining() {}
 
@@ -65,7 +65,8 @@ public final class StartupTraining {
             thread.setDaemon(true);
             thread.start();
         }
-        boolean succeeded = COMMANDS.stream().allMatch(command -> runCommand(command, file) == ExitCodes.OK) && moveUnderLoad(file);
+        boolean succeeded =
+                COMMANDS.stream().allMatch(command -> runCommand(command, file) == ExitCodes.OK) && moveUnderLoad(file);
         // The nodes' shutdown hooks would only delay the launcher.
         BackgroundWork.cancelAndWait();
         Runtime.getRuntime().halt(succeeded ? ExitCodes.OK : ExitCodes.FAILED);
@@ -74,9 +75,13 @@ public final class StartupTraining {
     /** A server's first move would otherwise parse and verify its classes on the logic thread, some during a freeze. */
     private static boolean moveUnderLoad(ClusterFile file) {
         try (ShardfenceClient client = ShardfenceClient.connect(file, WRITE_TIMEOUT)) {
-            IntStream.range(0, ROW_COUNT).mapToObj(row -> writeRow(client, row)).toList().forEach(CompletableFuture::join);
+            IntStream.range(0, ROW_COUNT)
+                    .mapToObj(row -> writeRow(client, row))
+                    .toList()
+                    .forEach(CompletableFuture::join);
             var exitCode = CompletableFuture.supplyAsync(
-                    () -> runCommand("reshard --id move --range 50%..100% --to 0 --wait", file), task -> new Thread(task).start());
+                    () -> runCommand("reshard --id move --range 50%..100% --to 0 --wait", file),
+                    task -> new Thread(task).start());
             for (int row = 0; !exitCode.isDone(); row = (row + 1) % ROW_COUNT) {
                 writeRow(client, row).join();
             }
@@ -99,7 +104,7 @@ public final class StartupTraining {
                 .addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", port + 7, port + 8, 0)
                 .addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", port + 2, port + 3, port + 4)
                 .addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", port + 9, port + 10, port + 11)
-.setCredentialsDirectory("credentials")
+                .setCredentialsDirectory("credentials")
                 .setShardCount(2)
                 .setReplicaCount(1)
                 .build()

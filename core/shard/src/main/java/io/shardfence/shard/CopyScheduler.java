@@ -22,10 +22,9 @@ final class CopyScheduler {
     /** Without a coordinator no copy can end, so sending would only add load. Safety does not depend on this. */
     private static final long COORDINATOR_SILENCE_MS = 5_000;
 
-    /** Table files that are being exported or fetched. One slow recipient cannot take them all. */
-    private static final int MAX_TABLE_COUNT = 8;
+    /** Of the table files that may be in progress, one slow recipient leaves this many to the others. */
+    private static final int SPARE_TABLE_COUNT = 2;
 
-    private static final int MAX_TABLES_PER_RECIPIENT = 6;
     private static final int MIN_WINDOW_BYTES = 16 << 10;
     private static final int MAX_WINDOW_BYTES = 1 << 20;
     /** A batch that takes longer shows a link too slow for the window, on which requests would soon time out. */
@@ -33,6 +32,7 @@ final class CopyScheduler {
 
     private final Scheduler scheduler;
     private final Pacer pacer;
+    private final int maxTableCount;
     private final EventLoopShare loopShare;
     private final TreeSet<CopySender> tableQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
     private final TreeSet<CopySender> rowQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
@@ -46,9 +46,10 @@ final class CopyScheduler {
     private long sentByteCount;
     private long lastCoordinatorContactMs;
 
-    CopyScheduler(Scheduler scheduler, Pacer pacer) {
+    CopyScheduler(Scheduler scheduler, Pacer pacer, int maxTableCount) {
         this.scheduler = scheduler;
         this.pacer = pacer;
+        this.maxTableCount = maxTableCount;
         this.loopShare = new EventLoopShare(scheduler, pacer::getBudgetUs);
         this.sendTask = new DeferredTask(scheduler, this::sendBatches);
         this.lastCoordinatorContactMs = scheduler.getNowMs();
@@ -121,10 +122,8 @@ final class CopyScheduler {
             return;
         }
         CopySender candidate = tableQueue.isEmpty() ? null : tableQueue.first();
-        for (;
-                candidate != null && tableRecipients.size() < MAX_TABLE_COUNT;
-                candidate = tableQueue.higher(candidate)) {
-            if (Collections.frequency(tableRecipients, candidate.getRecipient()) < MAX_TABLES_PER_RECIPIENT) {
+        for (; candidate != null && tableRecipients.size() < maxTableCount; candidate = tableQueue.higher(candidate)) {
+            if (Collections.frequency(tableRecipients, candidate.getRecipient()) < maxTableCount - SPARE_TABLE_COUNT) {
                 tableQueue.remove(candidate);
                 candidate.takeTurn();
             }

@@ -80,7 +80,10 @@ public final class ServerNode implements Endpoint {
                 directory,
                 new ClientReplies(env),
                 new BackupWork(env.scheduler()),
-                new CopyScheduler(env.scheduler(), raftHost.getPacer()));
+                new CopyScheduler(
+                        env.scheduler(),
+                        raftHost.getPacer(),
+                        stateStore.getTableFiles().getMaxExportCount()));
         leaderWatches = new LeaderWatches(server.replies());
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);

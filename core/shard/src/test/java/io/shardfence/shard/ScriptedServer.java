@@ -55,7 +55,7 @@ final class ScriptedServer {
                 new ShardDirectory(topology),
                 new ClientReplies(env),
                 new BackupWork(env.scheduler()),
-                new CopyScheduler(env.scheduler(), pacer));
+                new CopyScheduler(env.scheduler(), pacer, 8));
     }
 
     /** Sends {@code operation} from {@link #PEER}, which confirms it at once. */

@@ -8,9 +8,6 @@ import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
 class QueueDepthControllerTest {
-    private static final IntToLongFunction SERIAL_DISK = depth -> 600L * depth;
-    private static final IntToLongFunction PARALLEL_DISK = depth -> 3_000;
-
     private final FakeScheduler scheduler = new FakeScheduler(1);
     private final Pacer pacer = new Pacer(scheduler);
     private int depth = 1;
@@ -21,17 +18,17 @@ class QueueDepthControllerTest {
 
     @Test
     void serialDiskGetsAShortQueue() {
-        assertThat(measureMaxDepth(SERIAL_DISK)).isEqualTo(2);
+        assertThat(measureMaxDepth(queueDepth -> 600L * queueDepth)).isEqualTo(2);
     }
 
     @Test
     void slowParallelDiskGetsTheWholeDepth() {
-        assertThat(measureMaxDepth(PARALLEL_DISK)).isEqualTo(MAX_QUEUE_DEPTH);
+        assertThat(measureMaxDepth(unused -> 3_000)).isEqualTo(MAX_QUEUE_DEPTH);
     }
 
     @Test
     void depthFallsToOneWhenOthersSaturateTheDisk() {
-        measureMaxDepth(PARALLEL_DISK);
+        measureMaxDepth(unused -> 3_000);
 
         measureMaxDepth(unused -> 10_000);
 
@@ -43,7 +40,7 @@ class QueueDepthControllerTest {
         pacer.setClusterBudgetUs(Pacer.UNLIMITED_BUDGET_US);
         scheduler.runFor(1_000);
 
-        assertThat(measureMaxDepth(SERIAL_DISK)).isEqualTo(MAX_QUEUE_DEPTH);
+        assertThat(measureMaxDepth(queueDepth -> 600L * queueDepth)).isEqualTo(MAX_QUEUE_DEPTH);
     }
 
     /** A write takes twice as long as a read. */
@@ -51,7 +48,10 @@ class QueueDepthControllerTest {
         int maxDepth = 0;
         for (int index = 0; index < 20 * QueueDepthController.ROUND_BLOCK_COUNT; index++) {
             boolean isWrite = index % 2 == 0;
-            depth = pacer.disk.pacer.queueDepth().recordBlock(isWrite, (isWrite ? 2 : 1) * readDurationUs.applyAsLong(depth));
+            depth = pacer.disk
+                    .pacer
+                    .queueDepth()
+                    .recordBlock(isWrite, (isWrite ? 2 : 1) * readDurationUs.applyAsLong(depth));
             maxDepth = Math.max(maxDepth, depth);
         }
         return maxDepth;

@@ -8,7 +8,8 @@ import java.util.function.LongConsumer;
  *
  * @param durationListener gets the microseconds that each read or write took
  */
-public record DiskPacer(TokenBucket reads, TokenBucket writes, LongConsumer durationListener, QueueDepthControl queueDepth) {
+public record DiskPacer(
+        TokenBucket reads, TokenBucket writes, LongConsumer durationListener, QueueDepthControl queueDepth) {
     public static final int MAX_QUEUE_DEPTH = 6;
 
     public interface QueueDepthControl {

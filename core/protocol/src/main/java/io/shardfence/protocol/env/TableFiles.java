@@ -94,6 +94,11 @@ public abstract class TableFiles {
         return byteCount;
     }
 
+    /** Returns how many exports of copies may be in progress, from their start until their ingestion. */
+    public int getMaxExportCount() {
+        return 8;
+    }
+
     /** Returns the most that one append or read may cover. */
     public int getMaxPieceBytes() {
         return Limits.MAX_PIECE_BYTES;

@@ -94,7 +94,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
         startReclamation(reclaimIntervalMs);
         threads.writer.submit(this::pollFlusher);
-if (options.partitionsTables()) { threads.exporters.submit(TableWriter::warmUp); }
+        if (options.partitionsTables()) {
+            threads.exporters.submit(TableWriter::warmUp);
+        }
     }
 
     @Override

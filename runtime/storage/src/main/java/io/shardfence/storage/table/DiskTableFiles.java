@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Incoming table files in a directory. A file's bytes are never overwritten, so the state store may link to it. */
 public final class DiskTableFiles extends TableFiles implements AutoCloseable {
+    private static final int MAX_EXPORT_COUNT = 10;
+
     private final Path directory;
     private final LongSupplier marginBytes;
     private final BulkIo io;
@@ -59,6 +61,14 @@ public final class DiskTableFiles extends TableFiles implements AutoCloseable {
     @Override
     public void setDiskPacer(DiskPacer pacer) {
         io.pacer = pacer;
+    }
+
+    /** On a machine with few cores, more files only delay users. */
+    @Override
+    public int getMaxExportCount() {
+        return Math.max(
+                super.getMaxExportCount(),
+                Math.min(MAX_EXPORT_COUNT, Runtime.getRuntime().availableProcessors()));
     }
 
     /** Records a read for an export, and blocks until the disk can spare the next. */

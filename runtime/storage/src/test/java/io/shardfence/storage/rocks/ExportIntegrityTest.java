@@ -49,11 +49,17 @@ class ExportIntegrityTest {
         AtomicInteger readCount = new AtomicInteger();
         TokenBucket bucket = new TokenBucket(new FakeScheduler(1));
         // The exporting thread reports its reads, and has written over 1 MiB by the fourth.
-        driver.store.getTableFiles().setDiskPacer(new DiskPacer(bucket, bucket, durationUs -> {
-            if (readCount.incrementAndGet() == 4) {
-                flipBit(offset);
-            }
-        }, (isWrite, durationUs) -> 1));
+        driver.store
+                .getTableFiles()
+                .setDiskPacer(new DiskPacer(
+                        bucket,
+                        bucket,
+                        durationUs -> {
+                            if (readCount.incrementAndGet() == 4) {
+                                flipBit(offset);
+                            }
+                        },
+                        (isWrite, durationUs) -> 1));
 
         assertThat(driver.exportRows(ROWS, 2).failed()).isTrue();
 
