@@ -37,6 +37,7 @@ phase_defaults:
   stop_interval: 0s
   aborts: 0
   backups: 0
+  cuts: 0
   reshard_percent: 0
   repeat_reshard: false
   reshard_back: false

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.checker.Promise;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -26,7 +27,7 @@ class BenchIntegrationTest {
     void demoHasEvidenceForEveryPromise() throws IOException {
         JsonNode report = runCommand(new DemoCommand(), "--dir", directory.toString());
         assertThat(report.at("/check/promises"))
-                .hasSize(8)
+                .hasSize(Promise.values().length)
                 .noneMatch(promise -> promise.get("evidence").isEmpty());
         assertThat(report.at("/check/promises/1/evidence/acknowledged aborts").asInt())
                 .isPositive();

@@ -55,15 +55,7 @@ public final class Backup {
             ParallelTasks.runTasks(cut.getShards(), streamCount, shard -> {
                 ShardfenceClient client = clients.get(shard.getShard() % clients.size());
                 Path path = directory.resolve("shard-" + shard.getShard() + SnapshotFormat.FILE_SUFFIX);
-                SnapshotSink.Header header = new SnapshotSink.Header(
-                        status.getClusterId(),
-                        shard.getShard(),
-                        status.getShardCount(),
-                        status.getChunkCount(),
-                        List.of(stopId),
-                        status.getMapVersion(),
-                        status.getTimeUs(),
-                        shard.getChunksList());
+                SnapshotSink.Header header = BackupCut.createHeader(shard, status, stopId);
                 SnapshotDownload.downloadIntoExistingDirectory(
                         (sink, attempt) -> client.streamCut(
                                 shard.getNodes((attempt - 1) % shard.getNodesCount()),

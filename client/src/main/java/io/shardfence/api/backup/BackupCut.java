@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.routing.ClusterCut;
 import io.shardfence.routing.QueryResult;
+import io.shardfence.routing.SnapshotSink;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,19 @@ public final class BackupCut implements AutoCloseable {
 
     public List<ShardCut> getShards() {
         return shards;
+    }
+
+    /** {@code status} was read under the stop {@code stopId}, which lasted throughout the cut. */
+    public static SnapshotSink.Header createHeader(ShardCut shard, StatusReply status, String stopId) {
+        return new SnapshotSink.Header(
+                status.getClusterId(),
+                shard.getShard(),
+                status.getShardCount(),
+                status.getChunkCount(),
+                List.of(stopId),
+                status.getMapVersion(),
+                status.getTimeUs(),
+                shard.getChunksList());
     }
 
     public BackupQuery.Builder createQuery(ShardCut shard) {

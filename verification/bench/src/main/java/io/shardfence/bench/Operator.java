@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Sends a phase's stops, aborts and backups, spread evenly over its duration, and verifies each one. */
+/** Sends a phase's stops, aborts, backups and cuts, spread evenly over its duration, and verifies each one. */
 final class Operator {
     static final long FAULT_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -36,7 +36,8 @@ final class Operator {
     private enum Action {
         STOP,
         ABORT,
-        BACKUP
+        BACKUP,
+        CUT
     }
 
     private record Step(Action action, double phaseFraction) {}
@@ -64,7 +65,8 @@ final class Operator {
         List<Step> steps = Stream.of(
                         spreadSteps(Action.STOP, phase.stops()),
                         spreadSteps(Action.ABORT, phase.aborts()),
-                        spreadSteps(Action.BACKUP, phase.backups()))
+                        spreadSteps(Action.BACKUP, phase.backups()),
+                        spreadSteps(Action.CUT, phase.cuts()))
                 .flatMap(stream -> stream)
                 .sorted(Comparator.comparingDouble(Step::phaseFraction))
                 .toList();
@@ -78,7 +80,7 @@ final class Operator {
             } else {
                 RunClock.waitUntil(
                         () -> run.moves().getMoveCount() >= fullSetSize, REFILL_POLL_INTERVAL, REFILL_TIMEOUT);
-                runStop(isNearFault, step.action() == Action.BACKUP);
+                runStop(isNearFault, step.action());
             }
         }
     }
@@ -90,7 +92,7 @@ final class Operator {
             if (RunClock.waitUntil(isFinished, REFILL_POLL_INTERVAL, delay)) {
                 return;
             }
-            runStop(false, false);
+            runStop(false, Action.STOP);
         }
     }
 
@@ -110,14 +112,16 @@ final class Operator {
         return IntStream.range(0, count).mapToObj(index -> new Step(action, (index + 0.5) / count));
     }
 
-    private void runStop(boolean isNearFault, boolean isBackup) {
+    private void runStop(boolean isNearFault, Action action) {
         RunClock.sleepUntil(chooseSendTimeNs(isNearFault, RunClock.getNowNs()));
         CommandRecorder.Call stop = timeCommand(commands::sendStop);
         OwnershipRecorder ownership = new OwnershipRecorder(run);
         unansweredShardReadCount += ownership.readShards();
         boolean isLong = stopCount++ % STOPS_PER_LONG_STOP == 1;
-        if (isBackup) {
+        if (action == Action.BACKUP) {
             runBackup(stop);
+        } else if (action == Action.CUT) {
+            new CutRecorder(run).recordCut(stop.command().getId());
         } else if (isLong && phase.fault().changesLeader()) {
             RunClock.sleepUntil(
                     FaultInjector.getNextFaultNs(phase, RunClock.getNowNs()) + FAILOVER_ALLOWANCE.toNanos());

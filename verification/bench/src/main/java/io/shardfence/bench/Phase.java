@@ -27,6 +27,7 @@ record Phase(
         Duration stopInterval,
         int aborts,
         int backups,
+        int cuts,
         int reshardPercent,
         boolean repeatReshard,
         boolean reshardBack,
@@ -53,6 +54,7 @@ record Phase(
         Workload.checkRange("stops", stops, 0, 100_000);
         Workload.checkRange("aborts", aborts, 0, 100_000);
         Workload.checkRange("backups", backups, 0, 100);
+        Workload.checkRange("cuts", cuts, 0, 100);
         Workload.checkRange("reshard_percent", reshardPercent, 0, MAX_RESHARD_PERCENT);
         if (!balancer && untilBalanced) {
             throw new IllegalArgumentException(
@@ -62,9 +64,9 @@ record Phase(
             throw new IllegalArgumentException(
                     "phase " + name + " has balancer=false, so its reshard could never commit");
         }
-        if (!stopInterval.isZero() && stops + aborts + backups > 0) {
+        if (!stopInterval.isZero() && stops + aborts + backups + cuts > 0) {
             throw new IllegalArgumentException(
-                    "phase " + name + " has a stop_interval, so its stops, aborts and backups must be 0");
+                    "phase " + name + " has a stop_interval, so its stops, aborts, backups and cuts must be 0");
         }
         if (!abortAfter.isZero() && !reshardBack) {
             throw new IllegalArgumentException("phase " + name + " has abort_after, which needs reshard_back=true");

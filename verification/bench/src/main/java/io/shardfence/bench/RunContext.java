@@ -8,11 +8,13 @@ import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.recording.Observations;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,16 @@ record RunContext(
         Consumer<String> progress) {
     KeySpace getKeys() {
         return values.keys();
+    }
+
+    /** Passes the key and the value id of each of {@code rows} that belongs to this run to {@code consumer}. */
+    void decodeRows(List<Row> rows, ObjLongConsumer<Integer> consumer) {
+        for (Row row : rows) {
+            int key = getKeys().decodeKey(row.getKey());
+            if (key != KeySpace.FOREIGN_KEY) {
+                consumer.accept(key, values.decodeValue(key, row.getValue()));
+            }
+        }
     }
 
     /** Returns the servers of the cluster file that have not been removed from the cluster. */

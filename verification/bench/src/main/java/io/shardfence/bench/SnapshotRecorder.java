@@ -78,13 +78,10 @@ record SnapshotRecorder(RunContext run) {
 
         @Override
         public void onRows(List<Row> rows, Runnable resume) {
-            for (Row row : rows) {
-                int key = run.getKeys().decodeKey(row.getKey());
-                if (key != KeySpace.FOREIGN_KEY) {
-                    keys.add(key);
-                    values.add(run.values().decodeValue(key, row.getValue()));
-                }
-            }
+            run.decodeRows(rows, (key, valueId) -> {
+                keys.add(key.intValue());
+                values.add(valueId);
+            });
             resume.run();
         }
 

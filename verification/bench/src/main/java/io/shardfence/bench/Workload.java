@@ -19,7 +19,8 @@ record Workload(ClusterShape cluster, DataShape data, List<Phase> phases) {
 
     /** Whether the run needs only RESP and HTTP, and so works with any version of the peer protocol. */
     boolean avoidsJavaClient() {
-        return phases.stream().allMatch(phase -> phase.protocol() == Phase.Protocol.RESP && phase.backups() == 0);
+        return phases.stream()
+                .allMatch(phase -> phase.protocol() == Phase.Protocol.RESP && phase.backups() + phase.cuts() == 0);
     }
 
     /**
