@@ -253,6 +253,29 @@ class RocksStateStoreTest {
         }
     }
 
+        @Test
+    void tableDamagedBeforeItsIngestionIsDeletedAndTheStoreReopens() throws IOException {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(0, 500);
+            driver.flush();
+            long tableId = driver.transferRows(StoreDriver.createRange(0, 0, 500), 1);
+            Path table = driver.store.getTableFiles().getPath(tableId);
+            byte[] content = Files.readAllBytes(table);
+            content[100] ^= 1;
+            Files.write(table, content);
+
+            driver.store.ingestTable(tableId);
+
+            assertThatThrownBy(driver::flush)
+                    .hasMessageContaining("rows are intact")
+                    .hasMessageNotContaining("move it aside");
+            assertThat(table).doesNotExist();
+        }
+        try (StoreDriver driver = openStore()) {
+            assertThat(driver.readValue(StoreDriver.createKey(0, 0))).isNotNull();
+        }
+    }
+
     @Test
     void repetitiveJsonIsCompressed() {
         try (StoreDriver driver = openStore()) {
