@@ -150,7 +150,13 @@ final class Download {
         }
     }
 
-    void selectSource() {
+    void onDisconnect(int peer) {
+        if (peer == getSource()) {
+            sendWatches();
+        }
+    }
+
+    private void selectSource() {
         boolean abandoned =
                 downloads.isSuspected(getSource()) || context.getNowMs() - lastTurnProgressMs >= getGraceMs();
         if (abandoned && sources.advance(this::isUsable)) {
@@ -187,9 +193,11 @@ final class Download {
         lastTurnProgressMs = lastProgressMs;
     }
 
+    /** The other sources are asked only when the current one stalls, because each costs a connection. */
     private void sendWatches() {
         lastWatchMs = context.getNowMs();
-        for (int source : sources.nodes) {
+        boolean isStalled = downloads.isSuspected(getSource()) || lastWatchMs - lastProgressMs >= GRACE_MS;
+        for (int source : isStalled ? sources.nodes : List.of(getSource())) {
             downloads.expectReply(source);
             TableWatch.Builder watch = TableWatch.newBuilder()
                     .setTableId(id)

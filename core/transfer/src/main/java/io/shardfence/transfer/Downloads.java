@@ -144,7 +144,11 @@ final class Downloads {
             if (isPlausibleSendTime(sendTimeUs)) {
                 long nowUs = context.getNowUs();
                 state.holdsRequests = piece.getHoldTimeUs() > (nowUs - sendTimeUs) / 2;
-                state.window.onPiece(piece, context.pacer().getBudgetUs(), nowUs);
+                state.window.onPiece(
+                        piece,
+                        context.pacer().getBudgetUs(),
+                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(),
+                        nowUs);
             }
             download.onPiece(peer, piece);
             requestTask.request();
@@ -153,10 +157,9 @@ final class Downloads {
 
     void onDisconnect(int peer) {
         Peer state = peers.get(peer);
-        if (state != null) {
+        if (state != null && !isSuspected(peer)) {
             state.replyDeadlineMs = context.getNowMs();
-            downloads.values().forEach(Download::selectSource);
-            requestTask.request();
+            downloads.values().forEach(download -> download.onDisconnect(peer));
         }
     }
 

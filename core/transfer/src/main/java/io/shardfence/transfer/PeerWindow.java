@@ -68,12 +68,13 @@ final class PeerWindow {
         smoothedRoundTripUs += (roundTripUs - smoothedRoundTripUs) / (smoothedRoundTripUs == 0 ? 1 : 8);
     }
 
-    void onPiece(TablePiece piece, long budgetUs, long nowUs) {
+    /** {@code schedulingDelayUs} is what the threads at both ends wait for a processor, which no smaller window would shorten. */
+    void onPiece(TablePiece piece, long budgetUs, long schedulingDelayUs, long nowUs) {
         long sendTimeUs = piece.getRequest().getSendTimeUs();
         long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
         recordRoundTrip(delayUs, nowUs);
         targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs);
-        long allowedDelayUs = baseDelayUs + targetDelayUs;
+        long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * schedulingDelayUs;
         if (slowStart
                 && round.filledWindow
                 && inFlightBytes >= windowBytes / 4

@@ -12,6 +12,7 @@ final class ProcessorProbe {
     private final Scheduler scheduler;
     private final DiskController disk;
     private double smoothedDelayUs;
+    private long endTimeMs;
     private boolean running;
 
     ProcessorProbe(Scheduler scheduler, DiskController disk) {
@@ -19,15 +20,23 @@ final class ProcessorProbe {
         this.disk = disk;
     }
 
+    long getMeanDelayUs() {
+        return (long) smoothedDelayUs;
+    }
+
     boolean isStarved() {
         return smoothedDelayUs > STARVED_DELAY_US;
     }
 
-    /** Takes samples for as long as the disk has bulk work. */
-    void startIfNeeded() {
-        if (running || !disk.hasBulkWork()) {
-            return;
+    /** Takes samples for the next second. */
+    void requestSamples() {
+        endTimeMs = scheduler.getNowMs() + 1_000;
+        if (!running) {
+            takeSample();
         }
+    }
+
+    private void takeSample() {
         running = true;
         long dueUs = scheduler.getNowUs() + INTERVAL_MS * 1000;
         scheduler.schedule(INTERVAL_MS, () -> {
@@ -35,7 +44,9 @@ final class ProcessorProbe {
             smoothedDelayUs += (delayUs - smoothedDelayUs) / 32;
             disk.recordSchedulingDelay(delayUs);
             running = false;
-            startIfNeeded();
+            if (scheduler.getNowMs() < endTimeMs) {
+                takeSample();
+            }
         });
     }
 }

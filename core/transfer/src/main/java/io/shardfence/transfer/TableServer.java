@@ -25,6 +25,7 @@ final class TableServer {
     volatile long sentByteCount;
 
     private final TransferContext context;
+    private final ProcessorProbe processor;
 
     /** For each file, the time until which each peer watches it. */
     private final Map<Long, Map<Integer, Long>> watches = new LinkedHashMap<>();
@@ -37,7 +38,8 @@ final class TableServer {
     private boolean awaitsGrant;
     private long readingBytes;
 
-    TableServer(TransferContext context) {
+    TableServer(TransferContext context, ProcessorProbe processor) {
+        this.processor = processor;
         this.context = context;
     }
 
@@ -117,6 +119,7 @@ final class TableServer {
         TablePiece.Builder piece = TablePiece.newBuilder()
                 .setRequest(request)
                 .setHoldTimeUs(context.getNowUs() - pending.arrivalUs())
+                .setSchedulingDelayUs(processor.getMeanDelayUs())
                 .setData(data);
         context.send(pending.peer(), TransferMessage.newBuilder().setPiece(piece));
     }

@@ -26,7 +26,7 @@ public final class TableTransfers {
     public TableTransfers(TransferThread thread, TableFiles files, Pacer pacer) {
         context = new TransferContext(thread, files, pacer);
         processor = new ProcessorProbe(context.getScheduler(), pacer.disk);
-        server = new TableServer(context);
+        server = new TableServer(context, processor);
         downloads = new Downloads(context, processor, server::notifyWatchers);
     }
 
@@ -71,7 +71,9 @@ public final class TableTransfers {
     }
 
     private void runTick() {
-        processor.startIfNeeded();
+        if (context.pacer().disk.hasBulkWork()) {
+            processor.requestSamples();
+        }
         server.onTick();
         downloads.onTick();
         waits = downloads.getAll().stream()
@@ -83,6 +85,7 @@ public final class TableTransfers {
         @Override
         public void onMessage(int peer, Envelope envelope) {
             TransferMessage message = envelope.getTransfer();
+            processor.requestSamples();
             switch (message.getBodyCase()) {
                 case WATCH -> server.onWatch(peer, message.getWatch());
                 case PIECE_REQUEST -> server.onPieceRequest(peer, message.getPieceRequest());

@@ -214,7 +214,7 @@ final class StateDatabase {
                 return KeyRange.createClosed(firstKey, iterator.key());
             }
         } catch (RocksDBException e) {
-                        if (isCorruption(e.getStatus()) && path.toFile().delete()) {
+            if (isCorruption(e.getStatus()) && path.toFile().delete()) {
                 // The caller has already counted on the rows. A replay treats the file as missing and fetches it again.
                 throw new StorageException(
                         "deleted the received file " + path + ", which was damaged before its ingestion. The stored"

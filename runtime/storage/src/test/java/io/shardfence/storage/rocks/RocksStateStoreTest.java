@@ -253,7 +253,7 @@ class RocksStateStoreTest {
         }
     }
 
-        @Test
+    @Test
     void tableDamagedBeforeItsIngestionIsDeletedAndTheStoreReopens() throws IOException {
         try (StoreDriver driver = openStore()) {
             driver.loadRows(0, 500);
