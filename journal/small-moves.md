@@ -65,3 +65,8 @@ at 342 without a limit. In the 2 s after that last phase it was 260 ms at a low 
 No single cause was found. With 0.3.0's store the loop also keeps the overlay (1.5% of its time), the size samples (3.7%) and the prefetch of conditional writes (4.3%), but no longer 0.2.0's row digests.
 Neither an unlimited background rate nor batches of 50 or 1,000 ms changed the peak beyond its noise: 179,000 to 214,000 writes a second, against 233,000 for 0.2.0 in the same sitting.
 Those peaks followed several times as many moves as 0.2.0's, which fragment the map, so `scripts/compare-builds` measures the peak first.
+
+## The alternating runs
+
+The two rounds in [Benchmarks](../docs/benchmarks.md#one-build-against-another) lost 1,987 and 584 CPU-seconds to the host, in about 310 s each. Their 0.4.0 is commit ba0e358e with a trial
+limit of 250 KB on the rows that a server's scans have in flight. That limit was meant for the chunks of 190 KiB, was not timed on them, and is not in the product.
