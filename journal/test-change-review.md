@@ -116,7 +116,7 @@ properties and the black-box check. The verdicts are reasoning from the diffs. T
 
 ## From release 0.3.0 to 0.4.0
 
-**Method.** A model that wrote none of the changes read the diff since e40c0ae of every modified or deleted test, the fakes, the simulator, the checker and the
+**Method.** A model that wrote none of the changes read the diff from e40c0ae to ca980d9 of every modified or deleted test, the fakes, the simulator, the checker and the
 black-box check. Of the rewritten `tables.pml` it read the later half, with the properties, and the list of races. It wrote the restorations below, which have had no second review.
 
 **Result.** No liveness timeout was raised and no seed was dropped. Both tests that 0.3.0 had weakened are restored. Six checks had become weaker, and were tightened.
@@ -135,6 +135,7 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 | Change | What was lost | Now |
 |---|---|---|
 | `LivenessPhase` counted every shard with a faulty member as blocked, even with no change running and a successor free | Beside a dead server almost any replica work was excused, such as a repair that never begins | A shard must have no usable successor, or a change with a faulty target must be running, as in 0.3.0. Seeds 1 to 3,000, 21,028, 62,887 and 80,950 pass. |
+| `LivenessPhase` released every hold after 10 s if any rebuild was paused | A hold that wrongly paused the recovery of an existing member would pass | Only a paused new replica releases the holds. |
 | `PacerTest` was deleted | The order of grants, the operator's limit, the minimum rate and the idle store's rate still exist | Four cases are back. Two expectations follow the token bucket: a removed limit acts within 50 ms, not 1 ms, and a cancelled grant keeps its charge. The cancelled grant therefore has 0 bytes, as it has in every caller that cancels one. |
 | `TableTransfersTest` no longer expects a fetch to try another source after a corrupt file | The copy now retries, and only random seeds tested that | `StagedCopyTest` corrupts a file at each node of the chain, and requires a commit with every row and no snapshot. |
 | `BackupRestoreTest` sends SIGTERM during the cut | No file exists yet, so "leaves no file" could not fail | `interruptedDownloadLeavesNoFile` interrupts once files exist. |
@@ -160,6 +161,9 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 | `flushThatFindsNoSpace…` deletes only symbolic links | **A valid correction.** It could delete a real table file. |
 | `BatchLoaderTest` | **The new contract.** `RetryingSender` retries, and what still fails ends the load. |
 | `TableLaneTest`, `RandomFaultTest`, `RecoveryTest`, `RandomClustersTest`, `WebPageTest` | **Stricter.** The extra 10 s in `RandomFaultRun` apply only to its added runs. |
+| `ClockStepTest` waits 200 ms for a restarted coordinator's heartbeat | **A valid correction, and stricter.** The case is new, and now also checks the offsets' values. |
+| The black-box check gains repository backups, a final comparison of replicas and three scenarios; the demo gains a cut | **Stricter.** Faults choose among running nodes, since a server may now stay dead. |
+| `regressions.yaml` has shorter phases | The workload is new and compares builds. Its `kill` phase has the same 15 stops in 9 s instead of 15 s. |
 | `MoveSchedulingTest` allows a slow pair 2 moves, not 1 | The case is new, and failed as first committed. 0.3.0 put 11 there. |
 | `ApplyingTest`, `ForecastTest`, `ReplicaPlacementTest`, `DamagedFileTest`, `MigrationTest`, `DataDirectoryTest`, `SegmentedLogStoreTest`, `FakeDiskTest` | **As strict.** Names, formats or defaults changed. |
 
@@ -168,8 +172,9 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 1. **A server with a hung disk stalls removals and repairs.** It still sends heartbeats, so placement chooses it and never counts it as lost. In the simulator, with 6 servers and 24 shards,
    one disk hung, and 30 s later another server was removed. After 300 s five changes still ran: two to the hung server, and three of shards that preferred it as leader.
    Its own replicas were not rebuilt. The liveness phase excuses every change with a faulty target, and should stop doing so when this is fixed.
-2. **No test damages a table file between its verification and its ingestion.** The first form of the new `StagedCopyTest` case did so by accident, and the fake store ended
-   that node; the move committed on the other two. The case now damages a file as it begins to arrive. The real store was not tried.
+2. **The simulator never damages a table file between its verification and its ingestion without a crash.** The first form of the new `StagedCopyTest` case did so by accident, and the fake store ended
+   that node; the move committed on the other two. The case now damages a file as it begins to arrive. The review did not try the real store;
+   the black-box `dense-damage` can hit that interval.
 
 ### Tests of the faults of 0.3.0
 

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.RebuildWait;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -144,8 +146,7 @@ final class LivenessPhase {
         cluster.getAllNodes().forEach(SimulatedNode::start);
         long checkTimeMs = cluster.getScheduler().getNowMs() + RATE_CHECK_INTERVAL_MS;
         simulation.waitWhile(() -> {
-            if (cluster.getScheduler().getNowMs() >= checkTimeMs
-                    && hasWaitingRebuild(RebuildWait.REBUILD_WAIT_PAUSED)) {
+            if (cluster.getScheduler().getNowMs() >= checkTimeMs && hasRebuild(this::isPausedNewReplica)) {
                 removeLimits();
                 cluster.getScheduler().runFor(RATE_CHECK_INTERVAL_MS);
             }
@@ -153,11 +154,18 @@ final class LivenessPhase {
         });
     }
 
-    private boolean hasWaitingRebuild(RebuildWait wait) {
+    /** An existing member must recover under any hold. */
+    private boolean isPausedNewReplica(SimulatedNode node, RebuildStatus rebuild) {
+        return rebuild.getWait() == RebuildWait.REBUILD_WAIT_PAUSED
+                && !Topologies.getPreviousReplicas(cluster.getTopology().getShards(rebuild.getGroup()))
+                        .contains(node.getId());
+    }
+
+    private boolean hasRebuild(BiPredicate<SimulatedNode, RebuildStatus> filter) {
         return cluster.getMembers().stream()
                 .filter(SimulatedNode::isRunning)
-                .flatMap(node -> node.getRaftHost().describeRebuilds().stream())
-                .anyMatch(rebuild -> rebuild.getWait() == wait);
+                .anyMatch(node ->
+                        node.getRaftHost().describeRebuilds().stream().anyMatch(rebuild -> filter.test(node, rebuild)));
     }
 
     private void resolveCommands(Predicate<Command> filter) {
@@ -215,7 +223,7 @@ final class LivenessPhase {
 
     /** The workload's lowest rate, 2,000 bytes a second, also binds rebuilds, and a large one would outlast any timeout. */
     private void removeRateIfItLimitsARebuild() {
-        if (hasWaitingRebuild(RebuildWait.REBUILD_WAIT_OPERATOR_RATE)) {
+        if (hasRebuild((node, rebuild) -> rebuild.getWait() == RebuildWait.REBUILD_WAIT_OPERATOR_RATE)) {
             Command command = Command.newBuilder()
                     .setId(createId())
                     .setUpdateSettings(Settings.newBuilder().setServerBytesPerSecond(0))
