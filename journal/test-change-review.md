@@ -116,7 +116,7 @@ properties and the black-box check. The verdicts are reasoning from the diffs. T
 
 ## From release 0.3.0 to 0.4.0
 
-**Method.** A model that wrote none of the changes read the diff from e40c0ae to ca980d9 of every modified or deleted test, the fakes, the simulator, the checker and the
+**Method.** A model that wrote none of the changes read the diff from e40c0ae to 335b534 of every modified or deleted test, the fakes, the simulator, the checker and the
 black-box check. Of the rewritten `tables.pml` it read the later half, with the properties, and the list of races. It wrote the restorations below, which have had no second review.
 
 **Result.** No liveness timeout was raised and no seed was dropped. Both tests that 0.3.0 had weakened are restored. Six checks had become weaker, and were tightened.
@@ -173,8 +173,8 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
    one disk hung, and 30 s later another server was removed. After 300 s five changes still ran: two to the hung server, and three of shards that preferred it as leader.
    Its own replicas were not rebuilt. The liveness phase excuses every change with a faulty target, and should stop doing so when this is fixed.
 2. **The simulator never damages a table file between its verification and its ingestion without a crash.** The first form of the new `StagedCopyTest` case did so by accident, and the fake store ended
-   that node; the move committed on the other two. The case now damages a file as it begins to arrive. The review did not try the real store;
-   the black-box `dense-damage` can hit that interval.
+   that node; the move committed on the other two. The case now damages a file as it begins to arrive. The real store fails too, and
+   reopens with its rows (`RocksStateStoreTest.tableDamagedBeforeItsIngestion…`).
 
 ### Tests of the faults of 0.3.0
 
