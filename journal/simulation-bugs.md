@@ -61,6 +61,20 @@ So after one lost request, up to fifteen others polled until it was resent, and 
 losses, each with a doubled timeout, used up the 30 s. The shard now reads ahead to the requested page, and both seeds pass.
 Test: `PagedSnapshotTest`.
 
+## Empty batches earned write credit
+
+Seed 210335 at 6e684c02: a reshard had not caught up after 120 s. The first guess was that `EventLoopShare` starved the sender. A log of each batch showed
+the cause instead: the balance of `WriteCredit` rose steadily from 64 bytes to 120 KB. A write was charged its key and value, but a batch earned three quarters of its whole
+message. With 32-byte pages, a pass over the stored changed keys sent one batch for each key, most of them without a row, and so earned more than
+the writes during the pass cost. No write waited, and every pass ended with new changes. With production limits the same holds for small rows, whose
+trailer and framing earned credit too.
+
+Fix: a batch earns credit for its keys, users' values and delete records only. With that change alone, the seed passes at its commit.
+Test: `CopySenderTest.onlyUserBytesEarnWriteCredit`.
+
+Found by reading, not reproduced and not changed: the rewrite of a cached key is free even if the current pass has already sent that key, and the next pass
+earns credit for it. That is at most 8,192 rows a pass.
+
 ## Bugs of the simulator itself
 
 - Seeds 200 and 1185: the recorder omitted calls that were still in flight at the end, so the checker did not know

@@ -38,6 +38,7 @@ final class CopySender {
     private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
     private final ServerContext server;
+    private final ShardState state;
     private final Copy copy;
     private final CopySource source;
     private final Runnable onReportChange;
@@ -85,6 +86,7 @@ final class CopySender {
     CopySender(ServerContext server, ShardState state, Copy copy, Runnable onReportChange) {
         this.server = server;
         this.throttle = new TokenBucket(server.env().scheduler(), MAX_THROTTLE_CREDIT_US);
+        this.state = state;
         this.copy = copy;
         this.source =
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
@@ -401,7 +403,7 @@ final class CopySender {
         CopyBatch batch = sent.request().getBatch();
         acceptedByteCount += sent.getRowByteCount();
         if (batch.getFrom().getScanComplete()) {
-            writeCredit.onChangesAccepted(sent.getRowByteCount());
+            writeCredit.onChangesAccepted(batch, state.getRowFormat());
         } else {
             scannedByteCount += sent.getRowByteCount();
         }

@@ -1,6 +1,10 @@
 package io.shardfence.shard;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.shard.state.RowFormat;
 
 /**
  * Makes a copy catch up however hot its rows are: once its scan has ended, users may add to its backlog only a fraction of
@@ -30,7 +34,22 @@ final class WriteCredit {
         balanceBytes -= byteCount;
     }
 
-    void onChangesAccepted(long byteCount) {
+    /**
+     * Counts the bytes of {@code batch} as writes are charged: without message headers and row trailers. With them, small
+     * rows and batches without a change would earn more credit than their writes cost.
+     */
+    void onChangesAccepted(CopyBatch batch, RowFormat rowFormat) {
+        long byteCount = 0;
+        for (Row row : batch.getRowsList()) {
+            byteCount += row.getKey().size()
+                    + rowFormat.decodeValue(row.getValue().toByteArray()).size();
+        }
+        for (ByteString key : batch.getDeletedKeysList()) {
+            byteCount += key.size();
+        }
+        for (ByteString deleteRecord : batch.getDeleteRecordsList()) {
+            byteCount += deleteRecord.size();
+        }
         balanceBytes += (long) (WRITE_FRACTION * byteCount);
     }
 

@@ -2,6 +2,7 @@ package io.shardfence.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
@@ -10,9 +11,17 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.shard.state.ScriptedShard;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopySenderTest {
+    /** More than one batch holds. */
+    private static final int CHANGED_KEY_COUNT = 5_000;
+
+    private static final int MAX_ADMITTED_BYTES = 1 << 20;
+
     private final ScriptedServer server = new ScriptedServer();
+    private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
 
     /** A deposed leader's rows are older than the changes that the recipient's cursor already counts. */
     @Test
@@ -38,8 +47,48 @@ class CopySenderTest {
         assertThat(takeRequest().getPrepare()).isEqualTo(first.getPrepare());
     }
 
+    /** The recipient lacks all changes, or only the last, so the pass's first batch is full or has at most one row. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, CHANGED_KEY_COUNT - 1})
+    void onlyUserBytesEarnWriteCredit(int recipientChangeCount) {
+        donor.rowVersion = 1;
+        CopySender sender = startSender(MovePhase.MOVE_PHASE_COPY);
+        CopyRequest scan = takeRequest();
+        donor.writeRows(CHANGED_KEY_COUNT, "");
+        sender.onReply(createRefusal(
+                scan,
+                CopyCursor.newBuilder()
+                        .setScanComplete(true)
+                        .setChangeCount(recipientChangeCount)
+                        .setScanCursor(RowCursor.getDefaultInstance())
+                        .setPassChangeCount(CHANGED_KEY_COUNT)));
+        CopyRequest changes = takeRequest();
+        assertThat(changes.getBatch().getTo().hasScanCursor()).isTrue();
+        exhaustWriteCredit(sender);
+
+        sender.onReply(CopyReply.newBuilder()
+                .setRequestId(changes.getRequestId())
+                .setCursor(changes.getBatch().getTo())
+                .setAccepted(true)
+                .build());
+
+        int keyByteCount = changes.getBatch().getRowsList().stream()
+                .mapToInt(row -> row.getKey().size())
+                .sum();
+        assertThat(exhaustWriteCredit(sender)).isEqualTo(keyByteCount * 3 / 4);
+    }
+
+    /** Returns the number of bytes that {@code sender} admitted. */
+    private static int exhaustWriteCredit(CopySender sender) {
+        ByteString key = ByteString.copyFromUtf8("unchanged");
+        int byteCount = 0;
+        while (byteCount < MAX_ADMITTED_BYTES && sender.admitWrite(key, 1)) {
+            byteCount++;
+        }
+        return byteCount;
+    }
+
     private CopySender startSender(MovePhase phase) {
-        ScriptedShard donor = new ScriptedShard(0, server.scheduler);
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, phase));
         CopySender sender = new CopySender(server.context, donor.state, donor.getCopy(1), () -> {});
         server.scheduler.repeat(10, sender::advanceCopy);

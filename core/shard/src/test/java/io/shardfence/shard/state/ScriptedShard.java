@@ -41,7 +41,7 @@ public final class ScriptedShard {
     private final Environment env;
     private long sequence;
     public ShardState state;
-    int rowVersion;
+    public int rowVersion;
 
     public ScriptedShard(int shard) {
         this(shard, new FakeScheduler(shard));
@@ -70,10 +70,14 @@ public final class ScriptedShard {
 
     public static ShardState createStateWithRows(int rowCount, FakeScheduler scheduler) {
         ScriptedShard shard = new ScriptedShard(0, scheduler);
-        for (int index = 0; index < rowCount; index++) {
-            shard.writeRow(createWrite(index, "key" + index, "value"));
-        }
+        shard.writeRows(rowCount, "value");
         return shard.state;
+    }
+
+    public void writeRows(int rowCount, String value) {
+        for (int index = 0; index < rowCount; index++) {
+            writeRow(createWrite(index, "key" + index, value));
+        }
     }
 
     static Operation.Builder createWrite(long sequence, String key, String value) {
