@@ -68,8 +68,22 @@ The rate does not show it.
 
 **Collections** of 10 to 30 ms looked important, but only restarted processes with a heap of 69 MiB have them. After the benchmark's real load the longest was 6 ms.
 
+## The result
+
+`scripts/compare-peers --rows-mib 1024` on a quiet machine, with the builds in turn and no tracing. 0.3.0 had 512 MiB of rows. No run found a wrong row.
+
+| Build | MiB/s | Write p99 when stopped, ms | While moving | Longest write, ms | CPU-s/GiB |
+|---|---|---|---|---|---|
+| 0.2.0 (dbdb1c3) | 137, 158 | 4.0, 3.7 | 59, 35 | 144, 90 | 56, 43 |
+| 0.3.0 (e40c0ae) | 12 | 4.1 | 6.0 | 28 | 364 |
+| 254f3368, `--latency-budget 1ms` | 32 | 3.7 | 6.5 | 20 | 35 |
+| 254f3368, default | 158, 202, 185 | 3.5, 3.5, 3.9 | 17.7, 14.7, 13.8 | 41, 33, 50 | 39, 34, 35 |
+| 254f3368, `unlimited` | 224 | 4.2 | 16.5 | 43 | 32 |
+
+These moves last under 3 s, so the fixed costs weigh twice as much as above.
+
 ## What remains
 
 - Exports read through RocksDB, outside the queue depth, and an ingestion makes several small synchronous operations.
-- The depth cannot fall below 1, so a budget below the default changes little on a shared disk. Idle time between operations would meet the latency bound at a lower rate. It was not tried.
+- The depth cannot fall below 1, so on a shared disk the default budget adds 10 to 14 ms instead of 5. Idle time between operations might meet the bound at a lower rate. It was not tried.
 - Of 28 CPU-seconds for a GiB on all nine processes, exports take 8, the table loops 6, the JIT compilers 6 and bulk I/O 3.
