@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.StorageException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,6 +17,8 @@ final class Ingestion implements Write {
     private final Function<Path, KeyRange> rangeReader;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile @Nullable KeyRange range;
+    /** A damaged file is deleted by its first reader, so a second read would report the wrong cause. */
+    private @Nullable StorageException readFailure;
 
     Ingestion(long index, Path path, Function<Path, KeyRange> rangeReader) {
         this.index = index;
@@ -58,8 +61,16 @@ final class Ingestion implements Write {
     }
 
     private synchronized KeyRange readRange() {
+        if (readFailure != null) {
+            throw readFailure;
+        }
         if (range == null) {
-            range = rangeReader.apply(path);
+            try {
+                range = rangeReader.apply(path);
+            } catch (StorageException e) {
+                readFailure = e;
+                throw e;
+            }
         }
         return range;
     }
