@@ -75,6 +75,17 @@ Test: `CopySenderTest.onlyUserBytesEarnWriteCredit`.
 Found by reading, not reproduced and not changed: the rewrite of a cached key is free even if the current pass has already sent that key, and the next pass
 earns credit for it. That is at most 8,192 rows a pass.
 
+## A source's rate limit was reported as the network
+
+Seed 439007 at d0e1cbc6: two rebuilds received no byte in 120 s, and reported `REBUILD_WAIT_NETWORK`. Copy requests had charged their source's outbound bucket
+483 KB ahead of a `--server-rate` of 2,000 bytes a second, which takes four minutes to pay. The wait was right, but its reason was wrong: a receiver
+knew only its own rate limit, and learned of a wait at the source only from a piece. So neither an operator nor the liveness phase had a reason to raise the rate.
+
+Fix: `TableStatus` says whether the rate limit delays the source. With that change alone, the seed has the same timeline until the liveness phase removes
+the rate, and passes. Test: `TableTransfersTest.sourceRateLimitIsReportedBeforeTheFirstPiece`.
+
+Not changed: by the code, such a fetch ends after 10 s without a piece and its file is exported again. The source's queue grew to 3,822 requests of at most 4,096.
+
 ## Bugs of the simulator itself
 
 - Seeds 200 and 1185: the recorder omitted calls that were still in flight at the end, so the checker did not know

@@ -102,7 +102,7 @@ final class Downloads {
     Fetch.WaitReason findLimit(int source) {
         if (writingPieceCount >= MAX_WRITING_PIECE_COUNT / 2) {
             return Fetch.WaitReason.DISK;
-        } else if (context.pacer().inbound.isDelaying()) {
+        } else if (context.pacer().inbound.isDelaying() || getPeer(source).rateLimited) {
             return Fetch.WaitReason.OPERATOR_RATE;
         } else if (getPeer(source).holdsRequests) {
             return Fetch.WaitReason.SOURCE;
@@ -123,7 +123,9 @@ final class Downloads {
 
     void onStatus(int peer, TableStatus status) {
         long nowUs = context.getNowUs();
-        getPeer(peer).replyDeadlineMs = Long.MAX_VALUE;
+        Peer state = getPeer(peer);
+        state.replyDeadlineMs = Long.MAX_VALUE;
+        state.rateLimited = status.getRateLimited();
         Download download = downloads.get(status.getTableId());
         if (download != null) {
             if (status.hasEchoTimeUs() && isPlausibleSendTime(status.getEchoTimeUs())) {
@@ -223,5 +225,8 @@ final class Downloads {
 
         /** Whether the last piece waited longer at the peer than on the way. */
         boolean holdsRequests;
+
+        /** Whether the operator's rate limit delayed the peer's pieces at its last status. */
+        boolean rateLimited;
     }
 }

@@ -132,6 +132,7 @@ final class TableServer {
         ReadableTable file = context.files().findReadable(id);
         return TableStatus.newBuilder()
                 .setTableId(id)
+                .setRateLimited(context.pacer().outbound.isDelaying())
                 .setReadableByteCount(file == null ? -1 : file.getReadableByteCount());
     }
 

@@ -241,6 +241,17 @@ class TableTransfersTest {
     }
 
     @Test
+    void sourceRateLimitIsReportedBeforeTheFirstPiece() {
+        donor.pacer.setRateLimit(2_000);
+        donor.pacer.charge(Direction.OUTBOUND, 300_000);
+        Result result = first.fetch(table, donor);
+        cluster.scheduler.runFor(2_000);
+
+        assertThat(first.getReceivedByteCount()).isZero();
+        assertThat(result.fetch.getWaitReason()).isEqualTo(Fetch.WaitReason.OPERATOR_RATE);
+    }
+
+    @Test
     void windowFillsALinkWithALongRoundTrip() {
         cluster.network.setDefaultProfile(
                 LinkProfile.LAN.withBytesPerSecond(LINK_RATE).withDelayUs(100_000, 100_500));
