@@ -86,6 +86,16 @@ the rate, and passes. Test: `TableTransfersTest.sourceRateLimitIsReportedBeforeT
 
 Not changed: by the code, such a fetch ends after 10 s without a piece and its file is exported again. The source's queue grew to 3,822 requests of at most 4,096.
 
+## A restart made the log's first entry unsendable
+
+Seed 508086 at 779f0774: all three replicas of a shard waited for a snapshot. Node 7 had just been rebuilt at index 51. Node 8 discarded its unusable state for node 4's
+snapshot at 57, and node 4 got an old disk during that transfer. Node 7's state and node 8's log from 52 still held everything. But node 8 restarted, and
+the stored log lacks the term of entry 51, so `RaftLog.restore` made 52 its base. Node 7 was now behind the log, and no replica had a later state.
+
+Fix: the hard state saves the base's index and term. Keeping the base entry in the log was rejected, because an idle group would pin a log file.
+The seed passes with the fix, but that proves nothing, because the added writes change its schedule before the fault.
+Test: `RetentionTest.memberAtTheBaseIndexCatchesUpFromTheLogOfRestartedPeers`.
+
 ## Bugs of the simulator itself
 
 - Seeds 200 and 1185: the recorder omitted calls that were still in flight at the end, so the checker did not know

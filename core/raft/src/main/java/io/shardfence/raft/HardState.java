@@ -37,13 +37,15 @@ final class HardState {
         return stored;
     }
 
-    ByteString encode(long commitTerm) {
+    ByteString encode(long commitTerm, LogPosition base) {
         return RaftHardState.newBuilder()
                 .setFormatVersion(StorageFormat.VERSION)
                 .setTerm(term)
                 .setVotedFor(votedFor)
                 .setCommitIndex(commitIndex)
                 .setCommitTerm(commitTerm)
+                .setBaseIndex(base.index())
+                .setBaseTerm(base.term())
                 .setInitialized(initialized)
                 .addAllContacts(contacts)
                 .setShutdownToken(shutdownToken)

@@ -81,8 +81,8 @@ final class LogRetention {
         if (index > group.log.getBaseIndex()) {
             host.hitProbe(index > needs.getAllIndex() ? RaftProbe.LOG_COMPACTED_BY_BUDGET : RaftProbe.LOG_COMPACTED);
             group.log.compactThrough(index);
-            // The store frees files only with a sync.
-            host.syncer.request(group);
+            // The store frees files only with a sync, which saving the new base position requests.
+            group.saveState();
         }
     }
 

@@ -63,7 +63,7 @@ final class RaftGroup implements Replica {
 
     void restoreLog(LogStore.RecoveredLog stored, RaftHardState storedState, RaftCheckpoint checkpoint) {
         RaftAppliedState applied = checkpoint.getApplied();
-        log.restore(stored, applied);
+        log.restore(stored, new LogPosition(storedState.getBaseTerm(), storedState.getBaseIndex()), applied);
         // The saved commit index may belong to a snapshot that was lost, and then says nothing about this log.
         boolean commitIndexValid = log.contains(storedState.getCommitIndex(), storedState.getCommitTerm());
         state.commitIndex = Math.max(applied.getIndex(), commitIndexValid ? storedState.getCommitIndex() : 0);
@@ -346,7 +346,7 @@ final class RaftGroup implements Replica {
     }
 
     void saveState() {
-        host.logStore.saveMetadata(id, state.encode(log.getTerm(state.commitIndex)));
+        host.logStore.saveMetadata(id, state.encode(log.getTerm(state.commitIndex), log.getBasePosition()));
         host.syncer.request(this);
         requestFlush();
     }

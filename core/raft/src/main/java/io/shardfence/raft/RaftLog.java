@@ -30,7 +30,7 @@ final class RaftLog {
     }
 
     /** Joins the stored log to the stored state. If they do not connect, the state wins. */
-    void restore(LogStore.RecoveredLog stored, RaftAppliedState applied) {
+    void restore(LogStore.RecoveredLog stored, LogPosition savedBase, RaftAppliedState applied) {
         resetTo(applied);
         long[] storedTerms = stored.terms();
         long firstIndex = stored.firstIndex();
@@ -42,7 +42,11 @@ final class RaftLog {
             resetStore();
             return;
         }
-        if (offset >= 0) {
+        if (offset >= 0 && savedBase.index() == firstIndex - 1) {
+            baseIndex = savedBase.index();
+            terms.reset(baseIndex, savedBase.term());
+        } else if (offset >= 0) {
+            // An entry cannot be sent without the term of its predecessor.
             baseIndex = firstIndex == 1 ? 0 : firstIndex;
             terms.reset(baseIndex, firstIndex == 1 ? 0 : storedTerms[0]);
         }
@@ -73,6 +77,10 @@ final class RaftLog {
 
     long getUnappliedBytes() {
         return unappliedBytes;
+    }
+
+    LogPosition getBasePosition() {
+        return new LogPosition(getTerm(baseIndex), baseIndex);
     }
 
     LogPosition getLastPosition() {

@@ -296,6 +296,7 @@ final class SnapshotReceiver {
         if (replacingLog) {
             replacingLog = false;
             group.log.resetStore();
+            group.saveState();
             group.onLogDurable();
         } else {
             host.hitProbe(RaftProbe.SNAPSHOT_KEPT_LOG);

@@ -36,6 +36,23 @@ class RetentionTest {
                 .allMatch(node -> cluster.getReplica(node).log.getBaseIndex() >= lastIndex));
     }
 
+    /** The disk keeps a random number of discarded entries, and only a round in which it keeps none needs the saved base. */
+    @Test
+    void memberAtTheBaseIndexCatchesUpFromTheLogOfRestartedPeers() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        for (int round = 0; round < 10; round++) {
+            cluster.scheduler.runFor(3 * RaftLimits.DEFAULT.flushIntervalMs());
+            cluster.crashNode(cluster.getReplica(3).isLeader() ? 2 : 3);
+            cluster.commitCommands(10);
+            cluster.scheduler.runFor(3 * RaftLimits.DEFAULT.flushIntervalMs());
+
+            List.of(1, 2, 3).forEach(cluster::restartNode);
+            cluster.waitForConvergence(GROUP);
+        }
+
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
+    }
+
     @Test
     void memberThatNeverAppliesPinsNoLogBeyondTheBudget() {
         TestCluster cluster = TestCluster.createFormed(3, TestCluster.TINY_OPTIONS);

@@ -84,6 +84,7 @@ class UncommittedSuffixTest {
 
         log.restore(
                 new LogStore.RecoveredLog(TestCluster.GROUP, ByteString.EMPTY, 1, terms, new byte[terms.length]),
+                log.getBasePosition(),
                 checkpoint);
 
         assertThat(log.getLastPosition()).isEqualTo(new LogPosition(term + 1, commitIndex + 1));
