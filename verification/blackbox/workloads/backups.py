@@ -14,6 +14,7 @@ from blackbox.session import Session
 from blackbox.workloads.keys import decode_value
 
 BACKUP_INTERVAL_S = 12.0
+MGET_KEY_COUNT = 60  # A reply holds at most 64 MiB.
 
 
 class BackupOperator:
@@ -113,7 +114,9 @@ class BackupOperator:
             cursor, keys = connection.execute_command(
                 "SCAN", cursor or "0", "MATCH", f"{self.session.prefix}:*", "COUNT", "1000"
             )
-            values = connection.execute_command("MGET", *keys) if keys else []
-            rows.update((key, str(decode_value(value))) for key, value in zip(keys, values))
+            for index in range(0, len(keys), MGET_KEY_COUNT):
+                batch = keys[index : index + MGET_KEY_COUNT]
+                values = connection.execute_command("MGET", *batch)
+                rows.update((key, str(decode_value(value))) for key, value in zip(batch, values))
         connection.close()
         return rows

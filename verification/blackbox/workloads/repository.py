@@ -8,6 +8,8 @@ from blackbox.session import Session
 from blackbox.workloads.backups import BackupOperator
 from blackbox.workloads.keys import decode_value
 
+READ_BUFFER_BYTES = 16 << 20  # After each read the thread waits for the GIL, which the busy clients hold.
+
 
 class RepositoryOperator(BackupOperator):
     def __init__(self, session: Session, repository: str) -> None:
@@ -23,8 +25,9 @@ class RepositoryOperator(BackupOperator):
             return False
         path = session.directory / "export.jsonl"
         session.cli.require_success("export", *self.source, "--output", path)
-        with path.open(encoding="utf-8") as lines:
-            for row in (json.loads(line) for line in lines if f'"{session.prefix}:' in line):
+        key_prefix = f'"{session.prefix}:'.encode()
+        with path.open("rb", buffering=READ_BUFFER_BYTES) as lines:
+            for row in (json.loads(line) for line in lines if key_prefix in line):
                 if row["key"] in backup.rows:
                     backup.misplaced_keys.append(row["key"])
                 backup.rows[row["key"]] = str(decode_value(row.get("value", "not UTF-8")))
