@@ -10,9 +10,9 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 | Repair | A server that sends but does not receive stalls up to four replica moves. |
 | Repair | A repair that needs chunk moves waits under a hold. An optional rebuild that is slower than its shard's writes never ends. |
 | Repair | One of 2,000 random full clusters (seed 1485) overfilled a simulated disk by 8%. It did not recur after the planner changed; the cause is unknown. |
-| Copies | In one of 100,000 seeds (210335 at commit 6e684c02) a confirmed reshard never caught up with its changes. The cause is unknown. |
+| Copies | Rewriting a cached key that a pass has already sent costs no write credit. A fetch that `--server-rate` blocks restarts every 10 s. Both were found by reading. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Damage | A received file whose first or last block, index or footer is damaged between its read-back and its ingestion ends the server. The file is deleted, so that a restart fetches it again. It should fail only the copy. |
+| Damage | A received file that is damaged between its read-back and its ingestion can end the server, in copies and rebuilds: 8 exits in 153 flipped bits. Every restart recovered. It should fail only the copy. The black-box scenario `dense-damage`, which CI does not run, fails on this. |
 | Damage | Damage in a level-0 file stops all replicas of its server. Damage in a log or on a coordinator stops the node. `EIO` on a log write blocks the log. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
 | Damage | A rebuild of a replica that is only behind the log does not verify its source. A difference soon after a rebuild is only reported. |
@@ -22,7 +22,7 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 | Backup | A backup fails if all replicas of a shard restart during its upload. `backup --output` is not one instant if it takes over 5 s. |
 | Placement | Retired shards keep their empty replicas. A drain still follows its rule. |
 | Router | A write from a client that half-closes at once, such as `nc -N`, is refused with an error. |
-| Page | A repair has no finish time. Only the latest 100 to 200 ended jobs are listed. A healthy `node remove` was once shown as degraded. |
+| Page | A repair has no finish time. Only the latest 100 to 200 ended jobs are listed. A healthy `node remove` was once shown as degraded. A paused rebuild can show more bytes than its total. |
 
 ## Missed targets
 
@@ -30,10 +30,13 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 
 | Target | State |
 |---|---|
-| Write p99 within 1.5 times its value when stopped | 1.3 to 2.6 times on `dense`, 1.7 on 400 servers, and 3 to 18 ms on one machine |
-| 400 MiB/s on one machine | At the disk's roofline of 280 |
+| Write p99 within 1.5 times its value when stopped | 1.3 to 2.9 times on `dense`, 1.7 on 400 servers, and 3.5 to 5 on one machine. Chunks of 190 KiB and `archive` miss it too. |
+| 400 MiB/s on one machine, and twice the best peer | 158 to 202, where the disk allows 280. Kvrocks and Cassandra reach 113 to 161. |
+| 40 MiB/s with disks capped at 60 | 29 |
+| A rate that holds through the last chunk | In a model with slow pairs or uneven servers, the last tenth takes 19 to 30% of the time |
+| The `archive` figures of 0.2.0 | Peak writes, write latency, time to safe and moves without load are not won back |
 | 1,500 MiB/s on 400 one-core servers | 600, and falling toward the end. No rebalance there ran to its end. |
-| Rates within 20% from run to run | 102 to 141 on `dense`, and 55 with two slow machines |
+| 110 MiB/s on `dense`, within 20% from run to run | 102 to 141 before the last changes, then 66 to 95 on data that had been moved many times. Stalls of the donors' disks cut their read rates. |
 | A dry run's estimate | 48 to 58% too short, before the last changes of the pacer |
 | Repair at 600 MiB/s on `dense` | Not measured. Three recipients bound it at 450. |
 | Bytes that placement moves in mixed clusters | 1.35 to 1.41 times the least |
@@ -42,7 +45,9 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 
 ## Regressions since 0.3.0
 
-- A voter that was cut off for over 2 minutes, and returns while another replica is down, cannot help its group.
+- **Peak writes of `archive` are 34% lower**: 177,000 a second against 268,000, as medians of three alternating runs. The cause is unknown.
+- Moves add 10 to 14 ms to write p99 on one machine, where 0.3.0 added 2 at a fifteenth of the rate.
+- A voter that was cut off for over 2 minutes or refused by a firewall, and returns while another replica is down, cannot help its group.
 - Heartbeats are 50% more frequent, and a pause of over 700 ms causes an election.
 - Moves of empty chunks took 1.8 times the CPU when size samples stopped deciding deletions.
 - Each row written after the first repository backup takes 16 more bytes.
@@ -57,7 +62,9 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 
 ## Not verified
 
-- Most new regression tests were not run against e40c0ae.
+- The tests of A17, A27, A29 and of placement were not run against e40c0ae. No test reproduces the reported input of A25 or A31. [The review](test-change-review.md) has the others.
+- [The independent check](independent-check-0.4.md) ran on 254f3368, before the last fixes, among them the log's saved base position.
+- No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - Backup and restore were not timed on `dense`.
 - That a revocation ends with a membership change is argued, not model-checked. The `EIO` test checks only how the error is classified.

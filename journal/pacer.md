@@ -10,9 +10,9 @@ moved 6 to 16 MiB/s on one fast machine and 260 MiB/s on 400. Every piece also p
 | Logic thread | None is needed: transfers are an actor on a thread of their own | `TransferThread` |
 | Processor | The kernel's priorities: nice 10 | |
 | Link | A window for each peer, which holds the standing queue at the budget | `PeerWindow` |
-| Disk | A read rate and a write rate, unlimited until operations are late | `DiskController` |
+| Disk | A read rate and a write rate, unlimited until operations are late; and a [queue depth](first-move.md) | `DiskController`, `QueueDepthController` |
 
-Module `transfer` has 28 numeric constants, from 71. The queueing model is deleted, because it had missed the causes.
+Module `transfer` has 30 numeric constants, from 71. The queueing model is deleted, because it had missed the causes.
 
 ## Method
 
@@ -65,6 +65,7 @@ The p99 with the job paused was 20.7 ms.
 | A short time slice | 142 @ 26 | No gain |
 | A budget of 2.5 ms | 121 @ 22 | Only 45 in a whole rebalance |
 | Four files at once | 121 @ 21.6 | Slower on one machine |
+| The controlled queue depth; a fixed depth of 6 (a later sweep) | 100 @ 28; 116 @ 33 | Controlled, for one machine's latency |
 | Longer rounds | No effect | |
 | No read-back (one machine) | 367 | Nothing else checks what the recipient's disk stored |
 
@@ -72,8 +73,13 @@ The p99 with the job paused was 20.7 ms.
 
 [The manual](../docs/transfers.md#measured) has the present figures.
 
-- **`dense`:** the link. The rate target is about met. **The latency bound is missed** whenever the machines are quiet: p99 rises by about 20 ms, whether it was 15 or 35.
+- **`dense`, rate:** the link at first. After the rows had been moved back and forth many times, and with the last commits, it was 66 to 95. The first guess, the queue depth, was
+  wrong: a fixed depth gave 72. A trace showed the donors' read rates cut to 17 to 50 MiB/s, on disks that manage 2,000. Their log syncs are late while they compact and discard
+  (175 MiB/s), which a lower export rate does not cure. Needing four late intervals instead of two gave 104, and then a run that did not end in 60 s. Untried: time the exports' own
+  reads, and cut the read rate only when those are late.
+- **Disks capped at 60:** the donors again. The recipients' rates settled near 50, and the donors' near 20.
+- **`dense`, latency: the bound is missed** whenever the machines are quiet: p99 rises by about 20 ms, whether it was 15 or 35.
   A write crosses several queues, and each may add a budget. No setting met both targets in a whole rebalance.
-- **One machine:** the disk, at its roofline. The target of 400 needs a faster disk, or no read-back.
+- **One machine:** the disk; see [first-move.md](first-move.md). The target of 400 needs a faster disk, or no read-back.
 - **400 one-core servers:** the core, which also runs the network's tunnel. A far larger window gave the same 600 to 620. The 250 move slots also collect on the
   slowest machines, so the rate halves toward the end. Untried: a limit of slots for each server that follows its speed.
