@@ -36,7 +36,7 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 | A rate that holds through the last chunk | In a model with slow pairs or uneven servers, the last tenth takes 19 to 30% of the time |
 | The `archive` figures of 0.2.0 | Peak writes, write latency, time to safe and moves without load are not won back |
 | 1,500 MiB/s on 400 one-core servers | 600, and falling toward the end. No rebalance there ran to its end. |
-| 110 MiB/s on `dense`, within 20% from run to run | 102 to 141 before the last changes, then 66 to 95 on data that had been moved many times. Stalls of the donors' disks cut their read rates. |
+| 110 MiB/s on `dense`, within 20% from run to run | 50 to 95. Builds near 5f806efc moved 102 to 141 on the same machines; whether the code or the machines changed is not established. Stalls of the donors' disks cut their read rates. |
 | A dry run's estimate | 48 to 58% too short, before the last changes of the pacer |
 | Repair at 600 MiB/s on `dense` | Not measured. Three recipients bound it at 450. |
 | Bytes that placement moves in mixed clusters | 1.35 to 1.41 times the least |
@@ -62,7 +62,8 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 
 ## Not verified
 
-- The tests of A17, A27, A29 and of placement were not run against e40c0ae. No test reproduces the reported input of A25 or A31. [The review](test-change-review.md) has the others.
+- The tests of export integrity, hung reads, damaged files and placement were not run against e40c0ae. No test migrates without direct I/O, or reproduces the reported failure of a backup under strain.
+- `Ports.findFreeRange` does not reserve its range, so two test suites on one machine can collide. `.ci/run` took 28 minutes on a busy machine, against an aim of 15.
 - [The independent check](independent-check-0.4.md) ran on 254f3368, before the last fixes, among them the log's saved base position.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.

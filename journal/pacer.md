@@ -41,7 +41,7 @@ The transfer thread, exports in memory and the two controls replaced the old cod
 | Eight files at once instead of six (one machine) | 232 @ 18 | 276 @ 18 |
 | The disk's lateness excludes measured waits for a processor | 70, falling to 20 on a machine with much steal time | No fall |
 | So does the window's delay (400 one-core servers) | 230 to 330 for the cluster @ 50 to 55 | 600 @ 54 |
-| All together | | 102 to 141; 5.3 to 8.8 CPU-s/GiB; 1.1 to 1.2 device bytes for each byte |
+| All together, near commit 5f806efc | | 102 to 141; 5.3 to 8.8 CPU-s/GiB; 1.1 to 1.2 device bytes for each byte |
 
 ## Wrong guesses
 
@@ -73,7 +73,7 @@ The p99 with the job paused was 20.7 ms.
 
 [The manual](../docs/transfers.md#measured) has the present figures.
 
-- **`dense`, rate:** the link at first. After the rows had been moved back and forth many times, and with the last commits, it was 66 to 95. The first guess, the queue depth, was
+- **`dense`, rate:** the link at first. With the last commits it was 66 to 95, and 50 and 78 on freshly loaded rows, so the age of the data is not the cause. The builds were not timed alternately. The first guess, the queue depth, was
   wrong: a fixed depth gave 72. A trace showed the donors' read rates cut to 17 to 50 MiB/s, on disks that manage 2,000. Their log syncs are late while they compact and discard
   (175 MiB/s), which a lower export rate does not cure. Needing four late intervals instead of two gave 104, and then a run that did not end in 60 s. Untried: time the exports' own
   reads, and cut the read rate only when those are late.
