@@ -33,10 +33,11 @@ Every known fault, missed target and regression of version 0.4.0. None is known 
 | Write p99 within 1.5 times its value when stopped | 1.3 to 2.9 times on `dense`, 1.7 on 400 servers, and 3.5 to 5 on one machine. Chunks of 190 KiB and `archive` miss it too. |
 | 400 MiB/s on one machine, and twice the best peer | 158 to 202, where the disk allows 280. Kvrocks and Cassandra reach 113 to 161. |
 | 40 MiB/s with disks capped at 60 | 29 |
+| 24 MiB/s with links capped at 300 Mbit/s | 19.5 committed in one run. Recipients wrote only 0.45 bytes for each, so part was probably staged before, and the true rate is lower. Writes took up to 1.9 s at its start; the suspects are windows kept from the faster link, and kept copies that catch up together. |
 | A rate that holds through the last chunk | In a model with slow pairs or uneven servers, the last tenth takes 19 to 30% of the time |
 | The `archive` figures of 0.2.0 | Peak writes, write latency, time to safe and moves without load are not won back |
 | 1,500 MiB/s on 400 one-core servers | 600, and falling toward the end. No rebalance there ran to its end. |
-| 110 MiB/s on `dense`, within 20% from run to run | 50 to 95. Builds near 5f806efc moved 102 to 141 on the same machines; whether the code or the machines changed is not established. Stalls of the donors' disks cut their read rates. |
+| 110 MiB/s on `dense`, within 20% from run to run | 50 to 95. Builds near 5f806efc moved 102 to 141 on the same machines, but 80 when rerun afterwards, so the machines explain at least part of that. Stalls of the donors' disks cut their read rates. |
 | A dry run's estimate | 48 to 58% too short, before the last changes of the pacer |
 | Repair at 600 MiB/s on `dense` | Not measured. Three recipients bound it at 450. |
 | Bytes that placement moves in mixed clusters | 1.35 to 1.41 times the least |

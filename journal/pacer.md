@@ -73,10 +73,11 @@ The p99 with the job paused was 20.7 ms.
 
 [The manual](../docs/transfers.md#measured) has the present figures.
 
-- **`dense`, rate:** the link at first. With the last commits it was 66 to 95, and 50 and 78 on freshly loaded rows, so the age of the data is not the cause. The builds were not timed alternately. The first guess, the queue depth, was
+- **`dense`, rate:** the link at first. With the last commits it was 66 to 95, and 50 and 78 on freshly loaded rows, so the age of the data is not the cause. The earlier build, rerun last, gave 80. The first guess, the queue depth, was
   wrong: a fixed depth gave 72. A trace showed the donors' read rates cut to 17 to 50 MiB/s, on disks that manage 2,000. Their log syncs are late while they compact and discard
   (175 MiB/s), which a lower export rate does not cure. Needing four late intervals instead of two gave 104, and then a run that did not end in 60 s. Untried: time the exports' own
   reads, and cut the read rate only when those are late.
+- **Links capped at 300 Mbit/s:** an early sweep gave 26 @ 30 (paused: 26), 19 with a budget of 3 ms and 11 with 1.5. The final build's one run was [worse](open-problems.md), and was not traced.
 - **Disks capped at 60:** the donors again. The recipients' rates settled near 50, and the donors' near 20.
 - **`dense`, latency: the bound is missed** whenever the machines are quiet: p99 rises by about 20 ms, whether it was 15 or 35.
   A write crosses several queues, and each may add a budget. No setting met both targets in a whole rebalance.
