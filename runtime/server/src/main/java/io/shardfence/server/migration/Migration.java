@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts a data directory of format 1, 2 or 3 in place, before its node starts. Each step finds in the data itself what
+ * Converts a data directory of an older format in place, before its node starts. Each step finds in the data itself what
  * remains to be done, so a migration that was killed continues. See journal/migration.md.
  */
 public final class Migration {
@@ -38,8 +38,8 @@ public final class Migration {
         if (directory.getFormat().isBefore(DirectoryFormat.VERSION_3)) {
             migrateToFormat3(directory);
         }
-        // Format 4 reads the rows, log entries and table files of format 3 as they are.
-        directory.setFormat(DirectoryFormat.VERSION_4);
+        // The current format reads the rows, log entries and table files of formats 3 and 4 as they are.
+        directory.setFormat(DirectoryFormat.CURRENT);
         LOG.info("migrated the data directory in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
     }
 

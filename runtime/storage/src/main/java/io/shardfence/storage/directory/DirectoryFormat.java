@@ -10,9 +10,10 @@ public enum DirectoryFormat {
     MIGRATING_TO_3("3-migrating"),
     VERSION_3("3"),
 
-    VERSION_4("4");
+    VERSION_4("4"),
+    VERSION_5("5");
 
-    public static final DirectoryFormat CURRENT = VERSION_4;
+    public static final DirectoryFormat CURRENT = VERSION_5;
 
     private final String version;
 
