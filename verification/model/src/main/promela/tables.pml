@@ -1,7 +1,8 @@
 /*
  * One staged copy whose rows reach the three replicas of the recipient as table files, outside the
  * log. The log appears as its committed entries, and only names the files. A file is temporary: a
- * replica may lack it when it applies the entry, and always lacks it in a replay.
+ * replica may lack it when it applies the entry, and always lacks it in a replay. An ingestion that
+ * fails is the same step: its gap is saved with the entry, and no report, rewind or confirmation precedes it.
  *
  * The donor supplies any range again until the confirmation, and nothing afterwards.
  */

@@ -45,7 +45,7 @@ final class IncomingSnapshot {
     private long nextPullMs = Long.MIN_VALUE;
     private long noSpaceUntilMs = Long.MIN_VALUE;
 
-    /** {@code onIngested} runs after the last table, which is not yet durable then. */
+    /** {@code onIngested} runs after the last table is ingested. */
     IncomingSnapshot(RaftRebuild record, RaftGroup group, HostContext host, Runnable onIngested) {
         this.record = record;
         this.group = group;
@@ -164,15 +164,11 @@ final class IncomingSnapshot {
         return Math.min(record.getWriteBudgetBytes(), host.budget.backlogBytes());
     }
 
+    /** A table counts only once the store has it, so one whose ingestion fails is fetched again like any other. */
     private void ingestTables() {
         ByteString previousKey = record.getNextKey();
-        while (!tables.isEmpty() && tables.getFirst().fetch == null && !host.stateStore.isWriteStalled()) {
+        while (!tables.isEmpty() && tables.getFirst().stored) {
             RaftSnapshotPage table = tables.removeFirst().table;
-            if (table.hasFile()) {
-                long id = table.getFile().getId();
-                host.stateStore.ingestTable(id);
-                host.flusher.requestSoon(() -> host.transfers.getFiles().delete(id));
-            }
             record = record.toBuilder()
                     .setNextKey(table.getEndKey())
                     .setIngestedByteCount(record.getIngestedByteCount() + table.getRowByteCount())
@@ -182,7 +178,11 @@ final class IncomingSnapshot {
             onIngested.run();
         } else if (!record.getNextKey().equals(previousKey)) {
             group.applier.saveRecord(record);
+            host.flusher.requestSoon();
             sendPull();
+        }
+        if (!tables.isEmpty() && !host.stateStore.isWriteStalled()) {
+            tables.getFirst().ingestIfFetched();
         }
     }
 
@@ -207,8 +207,12 @@ final class IncomingSnapshot {
         @Nullable
         Fetch fetch;
 
+        boolean ingesting;
+        boolean stored;
+
         ArrivingTable(RaftSnapshotPage table) {
             this.table = table;
+            stored = !table.hasFile();
             if (table.hasFile()) {
                 compressionRatio = (double) table.getFile().getByteCount()
                         / Math.max(table.getRowByteCount(), table.getFile().getByteCount());
@@ -241,6 +245,28 @@ final class IncomingSnapshot {
         public void onNoSpace() {
             noSpaceUntilMs = host.getNowMs() + NO_SPACE_DELAY_MS;
             discardFromHere();
+        }
+
+        void ingestIfFetched() {
+            if (fetch == null && !ingesting) {
+                ingesting = true;
+                host.stateStore.ingestTable(table.getFile().getId(), null, this::onIngestionEnd);
+            }
+        }
+
+        /** A discarded table's file is deleted already, which at worst has made its ingestion fail. */
+        private void onIngestionEnd(boolean succeeded) {
+            if (!tables.contains(this)) {
+                return;
+            }
+            if (succeeded) {
+                stored = true;
+                discard();
+                ingestTables();
+            } else {
+                host.hitProbe(RaftProbe.SNAPSHOT_INGESTION_FAILED);
+                onUnavailable();
+            }
         }
 
         void discard() {

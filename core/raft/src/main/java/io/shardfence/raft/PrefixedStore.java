@@ -69,8 +69,14 @@ public final class PrefixedStore implements KeyValueStore {
     }
 
     @Override
-    public void ingestTable(long tableId) {
-        getOpenStore().ingestTable(tableId);
+    public void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
+        getOpenStore()
+                .ingestTable(
+                        tableId,
+                        failureRecord == null
+                                ? null
+                                : new FailureRecord(addPrefix(failureRecord.key()), failureRecord.value()),
+                        onEnd);
     }
 
     private KeyValueStore getOpenStore() {

@@ -61,12 +61,6 @@ final class StateFlusher {
         flushDueTimeMs = Math.min(flushDueTimeMs, host.getNowMs() + COALESCING_DELAY_MS);
     }
 
-    void requestSoon(Runnable onDurable) {
-        callbacks.add(onDurable);
-        unflushed = true;
-        requestSoon();
-    }
-
     void onTick() {
         boolean uncommitted = host.stateStore.getUncommittedByteCount() > 0;
         if (host.getNowMs() >= flushDueTimeMs && (unflushed || uncommitted)) {

@@ -162,12 +162,13 @@ final class RandomFaultRun {
         }
     }
 
-    /** Sometimes deletes a file that {@code message} offers. It never drops the message. */
+    /** Sometimes deletes a file that {@code message} offers, and makes its receiver damage files. It never drops the message. */
     private boolean loseExportedFile(int sender, int receiver, RaftMessage message) {
         List<RaftSnapshotPage> tables = message.getSnapshotReply().getTablesList();
         if (loadRunning && !tables.isEmpty() && applyingRandom.nextInt(100) == 0) {
             long id = tables.get(tables.size() - 1).getFile().getId();
             cluster.getNode(sender).stateStore.getTableFiles().deleteExport(id);
+            cluster.getNode(receiver).stateStore.getTableFiles().setDamagesVerifiedFiles(true);
         }
         return false;
     }

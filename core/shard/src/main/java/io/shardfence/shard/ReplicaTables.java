@@ -51,7 +51,7 @@ final class ReplicaTables {
         return getState(tableId) == TableState.TABLE_STATE_HELD;
     }
 
-    /** Returns whether a crash could still undo an ingestion of the copy. */
+    /** Returns whether an ingestion of the copy could still fail, or be undone by a crash. */
     boolean isIngesting(long copyId) {
         return tables.values().stream().anyMatch(table -> table.ingesting && table.request.getCopyId() == copyId);
     }
@@ -85,14 +85,11 @@ final class ReplicaTables {
         sendReply(peer, request.getTable().getId());
     }
 
-    /** Deletes a held file once the store has durably ingested it, and then runs {@code onDurable}. */
-    void onIngestionStarted(long tableId, Runnable onDurable) {
+    /** Keeps a held file for its ingestion. Returns the task that deletes it when that has ended. */
+    Runnable keepForIngestion(long tableId) {
         Table table = tables.get(tableId);
         table.ingesting = true;
-        server.store().awaitIngestions(() -> {
-            deleteTable(table);
-            onDurable.run();
-        });
+        return () -> deleteTable(table);
     }
 
     void deleteObsoleteTables() {

@@ -69,7 +69,7 @@ final class ShardReplica implements StateMachine {
         cuts = new BackupCuts(server, state, replica, proposals, operations, snapshots);
         queries = new QueryHandler(server, state, replica, snapshots, cuts);
         tables = new ReplicaTables(server, state, replica);
-        incomingCopies = new IncomingCopies(server, state, replica, tables);
+        incomingCopies = new IncomingCopies(server, state, store, replica, tables);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
         reporter = new Reporter(server, state, replica, senders::find);
         scrubReader = new ScrubReader(server, state);
@@ -90,7 +90,10 @@ final class ShardReplica implements StateMachine {
             preparation = new EntryPreparation(entry, state, replica);
         }
         ShardEntry next = preparation.getEntry();
-        return preparation.isReady() && (!next.hasCopy() || incomingCopies.prepareRequest(next.getCopy()));
+        return preparation.isReady()
+                && (!next.hasCopy() || incomingCopies.prepareRequest(next.getCopy()))
+                && (!next.hasRewind()
+                        || incomingCopies.awaitIngestions(next.getRewind().getCopyId()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import static io.shardfence.shard.ScriptedServer.PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.CopyBatch;
@@ -239,9 +240,46 @@ class TableCopyTest {
         assertThat(getCursor().getScanComplete()).isFalse();
     }
 
-    private void logRequest(CopyRequest request) {
+    @Test
+    void stateThatIsSavedBeforeAnIngestionFailsHasTheGap() {
+        applyBatchWithDamagedFile();
+        shard.saveChanges();
+
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
+        assertThat(new ShardReplica(server.context, 1, server.store, replica, () -> {}).getCompleteIndex())
+                .isEqualTo(replica.getAppliedIndex() - 1);
+    }
+
+    @Test
+    void confirmationWaitsForAnIngestionThatThenFails() {
+        applyBatchWithDamagedFile();
+
+        applyRequest(createConfirmation());
+        server.scheduler.runFor(100);
+
+        assertThat(replica.rebuildRequested).isTrue();
+        assertThat(getCursor().getScanComplete()).isFalse();
+    }
+
+    /** Returns before the store reports the failure. */
+    private void applyBatchWithDamagedFile() {
+        TableFile table = exportTable();
+        shard.onCopyRequest(1, createRequest(table));
+        server.scheduler.waitUntil(() -> server.store.getTableFiles().has(table.getId()), 10_000);
+        server.scheduler.runFor(100);
+        replica.leading = false;
+        server.store.getTableFiles().damageFile(table.getId(), FakeTableFiles.Damage.CORRUPT);
+        applyRequest(createRequest(table));
+    }
+
+    private void applyRequest(CopyRequest request) {
         replica.proposals.add(new ScriptedReplica.Entry(
                 ShardEntry.newBuilder().setCopy(request).build().toByteString(), null));
+        replica.commitProposals(shard);
+    }
+
+    private void logRequest(CopyRequest request) {
+        applyRequest(request);
         server.scheduler.runFor(100);
     }
 

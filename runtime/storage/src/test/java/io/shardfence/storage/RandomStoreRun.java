@@ -223,7 +223,7 @@ final class RandomStoreRun {
                     random.nextBoolean()
                             ? KeyRange.createClosed(table.firstKey(), table.lastKey())
                             : createPrefixRange(newPrefix[1]));
-            store.ingestTable(LocalTransfer.receiveExport(store, export));
+            store.ingestTable(LocalTransfer.receiveExport(store, export), null, succeeded -> {});
             ingestedTables.add(new IngestedTable(batchIndex + 1, table));
             model.putAll(table);
             recordVersions();

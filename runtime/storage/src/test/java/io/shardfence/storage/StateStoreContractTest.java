@@ -124,8 +124,8 @@ class StateStoreContractTest {
                         binding,
                         onExport -> snapshot.exportTable(List.of(ALL_KEYS), 1, new byte[] {2}, 1_000, onExport));
             }
-            store.ingestTable(LocalTransfer.receiveExport(store, export));
-            store.ingestTable(export.table().getId());
+            store.ingestTable(LocalTransfer.receiveExport(store, export), null, succeeded -> {});
+            store.ingestTable(export.table().getId(), null, succeeded -> {});
 
             assertThat(export.nextKey()).isEqualTo(otherPrefixKey);
             List<byte[]> values = new ArrayList<>();
@@ -162,9 +162,10 @@ class StateStoreContractTest {
             store.deleteRange(target.start(), target.end());
             waitForResult(binding, onDurable -> store.flush(() -> onDurable.accept(true)));
 
-            store.ingestTable(LocalTransfer.receiveExport(store, export));
-            waitForResult(binding, onDurable -> store.awaitIngestions(() -> onDurable.accept(true)));
+            long tableId = LocalTransfer.receiveExport(store, export);
+            boolean succeeded = waitForResult(binding, onEnd -> store.ingestTable(tableId, null, onEnd));
 
+            assertThat(succeeded).isTrue();
             List<byte[]> values = new ArrayList<>();
             binding.restart().scan(target.start(), target.end(), (key, value) -> values.add(value));
             assertThat(values).hasSize(rowCount).allMatch(value -> value.length == 1);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,6 +26,8 @@ public final class FakeStateStore implements StateStore {
     private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
     private final TreeSet<Long> pendingReadIds = new TreeSet<>();
 
+    private final TreeMap<Long, Runnable> pendingIngestions = new TreeMap<>();
+    private long ingestionSequence;
     private long readCount;
     private StateImage image;
     private @Nullable Consumer<KeyRange> corruptionListener;
@@ -115,16 +118,27 @@ public final class FakeStateStore implements StateStore {
         disk.getCorruptRanges().removeIf(range::encloses);
     }
 
-    /** A file that a fault has damaged since it was verified stops the process. */
+    /** It fails if a fault has damaged the file since it was verified. */
     @Override
-    public void ingestTable(long tableId) {
+    public void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
         recordWrite(Long.BYTES);
-        ByteString bytes = tableFiles.getBytes(tableId);
+        ByteString bytes = tableFiles.readForIngestion(tableId);
         StateImage table = bytes == null ? null : StateImage.decodeTable(bytes);
-        if (table == null) {
-            process.crash();
-            throw new DiskFailureException("table file " + Long.toHexString(tableId) + " is damaged");
+        if (table != null) {
+            addTableRows(tableId, table);
+        } else if (failureRecord != null) {
+            put(failureRecord.key(), failureRecord.value());
         }
+        long ingestionCount = history.getIngestionCount();
+        long sequence = ++ingestionSequence;
+        pendingIngestions.put(sequence, () -> {
+            history.persistIngestions(ingestionCount);
+            onEnd.accept(table != null);
+        });
+        disk.scheduleTableOperation(process, () -> endIngestionsThrough(sequence));
+    }
+
+    private void addTableRows(long tableId, StateImage table) {
         if (!process.isCrashed()) {
             history.addIngestion(table, !image.hasRows(table.getRange()));
         }
@@ -132,6 +146,12 @@ public final class FakeStateStore implements StateStore {
         if (!process.isCrashed()) {
             disk.getTableImage().ingestedIds.add(tableId);
             disk.getSpace().setStateByteCount(image.byteCount(), 0);
+        }
+    }
+
+    private void endIngestionsThrough(long sequence) {
+        while (pendingIngestions.floorKey(sequence) != null) {
+            pendingIngestions.pollFirstEntry().getValue().run();
         }
     }
 
@@ -154,20 +174,13 @@ public final class FakeStateStore implements StateStore {
     public void flush(Runnable onDurable) {
         commit();
         long batchNumber = history.getLastBatchNumber();
+        long lastIngestionSequence = ingestionSequence;
         pendingFlushes.add(() -> {
+            endIngestionsThrough(lastIngestionSequence);
             history.persistBatches(batchNumber);
             onDurable.run();
         });
         disk.scheduleFlush(process, () -> pendingFlushes.remove().run());
-    }
-
-    @Override
-    public void awaitIngestions(Runnable onDurable) {
-        long ingestionCount = history.getIngestionCount();
-        disk.scheduleTableOperation(process, () -> {
-            history.persistIngestions(ingestionCount);
-            onDurable.run();
-        });
     }
 
     @Override

@@ -26,6 +26,7 @@ public final class FakeTableFiles extends TableFiles {
     private final ArrayDeque<Runnable> operations = new ArrayDeque<>();
     private boolean lacksSpace;
     private boolean damagesExports;
+    private boolean damagesVerifiedFiles;
     private int maxPieceBytes = super.getMaxPieceBytes();
 
     public FakeTableFiles(FakeProcess process, FakeDisk disk) {
@@ -44,6 +45,11 @@ public final class FakeTableFiles extends TableFiles {
     /** Makes every second export suffer damage, at a random step between reading its rows and sending it. */
     public void setDamagesExports(boolean damagesExports) {
         this.damagesExports = damagesExports;
+    }
+
+    /** Makes every second incoming file suffer damage between its verification and its ingestion. */
+    public void setDamagesVerifiedFiles(boolean damagesVerifiedFiles) {
+        this.damagesVerifiedFiles = damagesVerifiedFiles;
     }
 
     /** Makes small files travel in several pieces. */
@@ -102,6 +108,14 @@ public final class FakeTableFiles extends TableFiles {
         };
         exportContents.computeIfPresent(id, change);
         image.contents.computeIfPresent(id, change);
+    }
+
+    @Nullable
+    ByteString readForIngestion(long id) {
+        if (damagesVerifiedFiles && process.getRandom().nextBoolean()) {
+            damageFile(id, Damage.values()[process.getRandom().nextInt(Damage.values().length)]);
+        }
+        return getBytes(id);
     }
 
     /** Returns null if the export failed. */

@@ -110,7 +110,7 @@ class FakeDiskTest {
         byte[] newKey = {2};
         state.openSnapshot(range).exportTable(List.of(range), 1, newKey, 100, export -> {
             state.getTableFiles().receiveExport(export.table());
-            state.ingestTable(export.table().getId());
+            state.ingestTable(export.table().getId(), null, succeeded -> {});
         });
         scheduler.waitUntil(() -> state.get(newKey) != null, 100);
 

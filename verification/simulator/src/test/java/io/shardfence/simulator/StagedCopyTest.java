@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
@@ -187,6 +188,37 @@ class StagedCopyTest {
             assertThat(runOperation(OPERATION_KIND_GET, index, ByteString.EMPTY).value())
                     .isEqualTo(VALUE);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failedIngestionsOnEveryReplicaCostNoSnapshot(boolean losesPower) {
+        recipients.forEach(node -> getTableFiles(node).setDamagesVerifiedFiles(true));
+
+        beginReshard();
+        simulation.waitUntil("ingestions have failed", () -> countHits(ShardProbe.INGESTION_FAILED) >= 10);
+        recipients.forEach(node -> getTableFiles(node).setDamagesVerifiedFiles(false));
+        if (losesPower) {
+            NodeFaults.powerOff(recipients).run();
+        }
+
+        assertCommitsWithoutSnapshot();
+    }
+
+    @Test
+    void failedIngestionOfARebuildRepeatsOnlyThatFile() {
+        beginReshard();
+        waitForCommit();
+        cluster.getScheduler().runFor(60_000);
+
+        follower.replaceDisk(new FakeDisk(cluster.getScheduler()));
+        follower.getDisk().setCapacity(CAPACITY_BYTES);
+        follower.start();
+        getTableFiles(follower).setDamagesVerifiedFiles(true);
+
+        waitForAllRows(follower);
+        assertThat(countHits(RaftProbe.SNAPSHOT_INGESTION_FAILED)).isPositive();
+        assertThat(countHits(RaftProbe.SNAPSHOT_ABANDONED)).isZero();
     }
 
     @Test

@@ -36,11 +36,18 @@ public interface KeyValueStore extends StoreReader {
 
     /**
      * Puts all rows of a file that {@link TableFiles#has} reports. Its keys are absolute: no namespace adds a prefix. The
-     * caller keeps the file until {@link StateStore#awaitIngestions} or {@link StateStore#flush} calls back.
+     * caller keeps the file until {@code onEnd} learns whether the rows are stored, which then survive a crash without a flush.
+     * It runs in the order of the calls, never within them, and before the callback of any later flush.
+     *
+     * <p>A file that cannot be ingested, for example because it is damaged, adds no row. This call's batch then puts {@code
+     * failureRecord}, which reads may miss until the next flush.
      *
      * <p>The file's key range, from its first key to its last, is an exception to atomicity. After a crash that loses
      * this call's batch, the range may already hold all of the file's rows, and may have lost the rows that earlier calls
      * deleted. Ingesting the file again is harmless.
      */
-    void ingestTable(long tableId);
+    void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd);
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record FailureRecord(byte[] key, byte[] value) {}
 }

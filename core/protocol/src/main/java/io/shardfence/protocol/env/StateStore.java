@@ -14,9 +14,6 @@ public interface StateStore extends KeyValueStore {
     /** Commits, and makes all batches durable. Callbacks run in the order of the calls, and never within them. */
     void flush(Runnable onDurable);
 
-    /** Runs {@code onDurable}, never within the call, when every earlier {@link #ingestTable} survives a crash. It flushes nothing. */
-    void awaitIngestions(Runnable onDurable);
-
     /** Returns the memory that the writes since the last commit take. */
     long getUncommittedByteCount();
 

@@ -58,7 +58,7 @@ public final class Copies {
 
     /** Only the first gap of a copy matters. */
     void recordGap(CopyGap gap) {
-        gaps.putIfAbsent(gap.getCopyId(), gap);
+        gaps.merge(gap.getCopyId(), gap, (known, added) -> known.getIndex() <= added.getIndex() ? known : added);
     }
 
     /** Forgets the copy's gap unless it precedes {@code rewound}. */

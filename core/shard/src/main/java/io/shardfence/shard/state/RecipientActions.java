@@ -2,6 +2,8 @@ package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyBatch;
@@ -25,6 +27,7 @@ public final class RecipientActions {
     private static final Logger LOG = LoggerFactory.getLogger(RecipientActions.class);
 
     private final ShardState state;
+    private final TableIngester ingester;
     private @Nullable StoreSnapshot openSnapshot;
 
     /** Where a replica has the rows of a batch's table file. */
@@ -35,8 +38,14 @@ public final class RecipientActions {
         MISSING
     }
 
-    public RecipientActions(ShardState state) {
+    /** Ingests a file that the replica holds, as {@link KeyValueStore#ingestTable} does. */
+    public interface TableIngester {
+        void ingestTable(long tableId, FailureRecord failureRecord, Consumer<Boolean> onEnd);
+    }
+
+    public RecipientActions(ShardState state, TableIngester ingester) {
         this.state = state;
+        this.ingester = ingester;
     }
 
     /** Returns whether {@code request} would ingest its table file if it were applied now. */
@@ -158,22 +167,33 @@ public final class RecipientActions {
     }
 
     private void stageTable(long index, Copy copy, long tableId, TableRows tableRows) {
+        CopyGap gap = CopyGap.newBuilder()
+                .setCopyId(copy.getId())
+                .setIndex(index)
+                .setCursor(copy.cursor)
+                .setByteCount(copy.byteCount)
+                .build();
         switch (tableRows) {
-            case IN_FILE -> {
-                state.env.tracer().hitProbe(ShardProbe.TABLE_INGESTED);
-                state.store.ingestTable(tableId);
-            }
+            case IN_FILE -> ingestTable(tableId, gap);
             case IN_STORE -> state.env.tracer().hitProbe(ShardProbe.REPLAY_FOUND_TABLE_ROWS);
             case MISSING -> {
                 state.env.tracer().hitProbe(ShardProbe.TABLE_MISSED);
-                state.copies.recordGap(CopyGap.newBuilder()
-                        .setCopyId(copy.getId())
-                        .setIndex(index)
-                        .setCursor(copy.cursor)
-                        .setByteCount(copy.byteCount)
-                        .build());
+                state.copies.recordGap(gap);
             }
         }
+    }
+
+    /** A crash or a snapshot may precede the callback, so the store saves {@code gapOnFailure} atomically with the entry. */
+    private void ingestTable(long tableId, CopyGap gapOnFailure) {
+        state.env.tracer().hitProbe(ShardProbe.TABLE_INGESTED);
+        FailureRecord record =
+                new FailureRecord(StoreKeys.encodeFailedIngestion(gapOnFailure.getIndex()), gapOnFailure.toByteArray());
+        ingester.ingestTable(tableId, record, succeeded -> {
+            if (!succeeded) {
+                state.env.tracer().hitProbe(ShardProbe.INGESTION_FAILED);
+                state.recordFailedIngestion(gapOnFailure);
+            }
+        });
     }
 
     /** Returns the keys of a table scan between two cursors. A {@code to} without a scan cursor stands for the end. */

@@ -5,6 +5,7 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.wire.CopyGap;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
@@ -12,6 +13,7 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredCopy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,6 +37,9 @@ public final class ShardState {
     final DeleteRecords deleteRecords;
     final WriteRecords writeRecords;
     private final SessionFloors sessionFloors;
+    /** The keys of the failed ingestions that the next checkpoint replaces. */
+    private final List<byte[]> failedIngestionKeys = new ArrayList<>();
+
     long mapVersion;
     private long byteCount;
     private Directive fence;
@@ -75,6 +80,10 @@ public final class ShardState {
             copy.freezeTimeMs = env.scheduler().getNowMs();
             copies.add(copy);
         }
+        StoreKeys.scanTable(store, StoreKeys.FAILED_INGESTION, (key, value) -> {
+            recordFailedIngestion(Protos.parse(CopyGap.parser(), value));
+            return true;
+        });
     }
 
     /** Writes what has changed in memory since the last call. */
@@ -92,6 +101,8 @@ public final class ShardState {
                     .setEvictionBound(savedEvictionBound);
             copies.saveCheckpoint(checkpoint);
             store.put(StoreKeys.CHECKPOINT, checkpoint.build().toByteArray());
+            failedIngestionKeys.forEach(store::delete);
+            failedIngestionKeys.clear();
         }
     }
 
@@ -248,6 +259,14 @@ public final class ShardState {
     /** Notes a change of the fence, the map version or a copy. */
     void markCheckpointChanged() {
         checkpointChanged = true;
+    }
+
+    void recordFailedIngestion(CopyGap gap) {
+        if (copies.findById(gap.getCopyId()) != null) {
+            copies.recordGap(gap);
+        }
+        failedIngestionKeys.add(StoreKeys.encodeFailedIngestion(gap.getIndex()));
+        markCheckpointChanged();
     }
 
     void addByteCount(long byteChange) {

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next seven tables. The store splits its files by a key's first two bytes here, so they share those. */
+    /** Precedes the next eight tables. The store splits its files by a key's first two bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
@@ -20,6 +20,8 @@ final class StoreKeys {
     static final byte SAMPLE = 'z';
     static final byte SESSION = 'w';
     static final byte SESSION_FLOOR = 's';
+    /** A gap that the checkpoint may lack, keyed by the log index of the failed ingestion. */
+    static final byte FAILED_INGESTION = 'f';
 
     /** Keyed by storage id, position and key. */
     static final byte ROW = 'r';
@@ -96,6 +98,12 @@ final class StoreKeys {
 
     static byte[] encodeSession(byte table, long session) {
         return allocateMetadataKey(table, Long.BYTES).putLong(session).array();
+    }
+
+    static byte[] encodeFailedIngestion(long logIndex) {
+        return allocateMetadataKey(FAILED_INGESTION, Long.BYTES)
+                .putLong(logIndex)
+                .array();
     }
 
     static KeyRange encodeTable(byte table) {

@@ -142,7 +142,7 @@ public final class ScriptedShard {
     }
 
     boolean applyBatch(long copyId, CopyBatch batch) {
-        return new RecipientActions(state)
+        return new RecipientActions(state, store::ingestTable)
                 .applyRequest(
                         0,
                         CopyRequest.newBuilder()
@@ -153,7 +153,7 @@ public final class ScriptedShard {
     }
 
     boolean applyPrepare(long copyId, PrepareMove prepare) {
-        return new RecipientActions(state)
+        return new RecipientActions(state, store::ingestTable)
                 .applyRequest(
                         0,
                         CopyRequest.newBuilder()

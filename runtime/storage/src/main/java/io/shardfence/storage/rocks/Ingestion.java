@@ -1,8 +1,9 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
-import io.shardfence.storage.StorageException;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class Ingestion implements Write {
     private final long index;
     private final Path path;
-    private final Function<Path, KeyRange> rangeReader;
-    private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private volatile @Nullable KeyRange range;
-    /** A damaged file is deleted by its first reader, so a second read would report the wrong cause. */
-    private @Nullable StorageException readFailure;
+    private final @Nullable FailureRecord failureRecord;
+    private final Function<Path, Optional<KeyRange>> rangeReader;
+    private final CompletableFuture<Optional<KeyRange>> range = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
 
-    Ingestion(long index, Path path, Function<Path, KeyRange> rangeReader) {
+    Ingestion(
+            long index,
+            Path path,
+            @Nullable FailureRecord failureRecord,
+            Function<Path, Optional<KeyRange>> rangeReader) {
         this.index = index;
         this.path = path;
+        this.failureRecord = failureRecord;
         this.rangeReader = rangeReader;
     }
 
@@ -35,43 +40,43 @@ final class Ingestion implements Write {
         return path;
     }
 
-    /** The first call reads the file. The writer calls it before the file's owner may delete the file. */
-    KeyRange loadRange() {
-        KeyRange knownRange = range;
-        return knownRange != null ? knownRange : readRange();
+    /** Returns the write that stands in for this one if it fails. */
+    Optional<Write> findFailureWrite() {
+        return Optional.ofNullable(failureRecord).map(record -> new Write.Point(index, record.key(), record.value()));
+    }
+
+    /** Returns nothing if the file is unreadable. The first call reads it, at the latest on the writer thread. */
+    Optional<KeyRange> loadRange() {
+        if (!range.isDone()) {
+            // Of concurrent readers the first decides, so all see one result.
+            range.complete(rangeReader.apply(path));
+        }
+        return range.join();
     }
 
     /** Returns whether {@link #awaitIfOverlapping} would wait for the disk. */
     boolean mayBlock(KeyRange keys) {
-        KeyRange knownRange = range;
-        return knownRange == null || (!completion.isDone() && knownRange.overlaps(keys));
+        return !range.isDone() || (!outcome.isDone() && overlaps(keys));
     }
 
-    /** Returns whether the file overlaps {@code keys}. If so, the database has it, and all earlier writes of its range. */
+    /** Returns whether the file overlaps {@code keys}. If so, the ingestion has ended, and the database has all earlier writes of its range. */
     boolean awaitIfOverlapping(KeyRange keys, StoreThreads threads) {
-        if (!loadRange().overlaps(keys)) {
+        if (!overlaps(keys)) {
             return false;
         }
-        threads.awaitResult(completion);
+        threads.awaitResult(outcome);
         return true;
     }
 
-    void complete() {
-        completion.complete(null);
+    void complete(boolean succeeded) {
+        outcome.complete(succeeded);
     }
 
-    private synchronized KeyRange readRange() {
-        if (readFailure != null) {
-            throw readFailure;
-        }
-        if (range == null) {
-            try {
-                range = rangeReader.apply(path);
-            } catch (StorageException e) {
-                readFailure = e;
-                throw e;
-            }
-        }
-        return range;
+    boolean hasSucceeded() {
+        return outcome.getNow(false);
+    }
+
+    private boolean overlaps(KeyRange keys) {
+        return loadRange().filter(keys::overlaps).isPresent();
     }
 }

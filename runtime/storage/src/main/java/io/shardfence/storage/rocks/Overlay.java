@@ -1,12 +1,14 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,8 +42,9 @@ final class Overlay {
                 .put(range, deletion);
     }
 
-    Ingestion addIngestion(Path path, Function<Path, KeyRange> rangeReader) {
-        Ingestion ingestion = new Ingestion(nextIndex, path, rangeReader);
+    Ingestion addIngestion(
+            Path path, @Nullable FailureRecord failureRecord, Function<Path, Optional<KeyRange>> rangeReader) {
+        Ingestion ingestion = new Ingestion(nextIndex, path, failureRecord, rangeReader);
         addWrite(ingestion, 0);
         ingestions.add(ingestion);
         return ingestion;

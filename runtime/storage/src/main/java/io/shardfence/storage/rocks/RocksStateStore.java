@@ -166,10 +166,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
-    public void ingestTable(long tableId) {
-
-        overlay.addIngestion(tableFiles.getPath(tableId), database::readTableRange);
-        submitAfterWrites(() -> {});
+    public void ingestTable(long tableId, @Nullable FailureRecord failureRecord, Consumer<Boolean> onEnd) {
+        Ingestion ingestion =
+                overlay.addIngestion(tableFiles.getPath(tableId), failureRecord, database::readTableRange);
+        // RocksDB syncs the file and the manifest before an ingestion returns.
+        submitAfterWrites(() -> threads.runOnLogicThread(() -> onEnd.accept(ingestion.hasSucceeded())));
     }
 
     @Override
@@ -191,12 +192,6 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     public void flush(Runnable onDurable) {
         commit();
         threads.writer.submit(() -> flusher.request(() -> threads.runOnLogicThread(onDurable)));
-    }
-
-    /** RocksDB syncs the file and the manifest before an ingestion returns. */
-    @Override
-    public void awaitIngestions(Runnable onDurable) {
-        threads.writer.submit(() -> threads.runOnLogicThread(onDurable));
     }
 
     @Override

@@ -37,9 +37,10 @@ final class SortedOverlay {
         } else if (write instanceof Write.RangeDeletion deletion) {
             deleteRange(deletion.range());
         } else {
-            KeyRange ingestedRange = ((Ingestion) write).loadRange();
-            points.subMap(ingestedRange.start(), ingestedRange.end()).clear();
-            deletedRanges.remove(ingestedRange);
+            ((Ingestion) write).loadRange().ifPresent(ingestedRange -> {
+                points.subMap(ingestedRange.start(), ingestedRange.end()).clear();
+                deletedRanges.remove(ingestedRange);
+            });
         }
     }
 

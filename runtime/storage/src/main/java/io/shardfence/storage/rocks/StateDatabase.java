@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
+import org.slf4j.LoggerFactory;
 
 /** The RocksDB database of a state store, and its configuration. See journal/leveled-state-store.md. */
 final class StateDatabase {
@@ -200,8 +202,8 @@ final class StateDatabase {
         }
     }
 
-    /** Returns the range from the first key to the last key of an external table file. */
-    KeyRange readTableRange(Path path) {
+    /** Returns the range from the first key to the last key of an external table file, or nothing if it is unreadable. */
+    Optional<KeyRange> readTableRange(Path path) {
         try (SstFileReader reader = new SstFileReader(instance.getOptions());
                 ReadOptions options = new ReadOptions().setFillCache(false)) {
             reader.open(path.toString());
@@ -211,17 +213,12 @@ final class StateDatabase {
                 byte[] firstKey = iterator.key();
                 iterator.seekToLast();
                 iterator.status();
-                return KeyRange.createClosed(firstKey, iterator.key());
+                return Optional.of(KeyRange.createClosed(firstKey, iterator.key()));
             }
         } catch (RocksDBException e) {
-            if (isCorruption(e.getStatus()) && path.toFile().delete()) {
-                // The caller has already counted on the rows. A replay treats the file as missing and fetches it again.
-                throw new StorageException(
-                        "deleted the received file " + path + ", which was damaged before its ingestion. The stored"
-                                + " rows are intact: start the node again",
-                        e);
-            }
-            throw instance.createError("ingest " + path + " into", e);
+            LoggerFactory.getLogger(RocksStateStore.class)
+                    .warn("cannot read the received file {}: {}", path, e.getMessage());
+            return Optional.empty();
         }
     }
 

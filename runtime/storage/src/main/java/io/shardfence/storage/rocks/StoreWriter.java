@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
+import org.slf4j.LoggerFactory;
 
 /** Moves the overlay's writes into the database, a committed batch at a time. Only the writer thread uses it. */
 final class StoreWriter {
@@ -79,7 +81,11 @@ final class StoreWriter {
     void stageWrites(List<Write> writes) throws RocksDBException, IOException {
         for (Write write : writes) {
             if (write instanceof Ingestion ingestion) {
-                ingestTable(ingestion);
+                Optional<KeyRange> range = ingestion.loadRange();
+                ingestion.complete(range.isPresent() && ingestTable(ingestion.getPath(), range.orElseThrow()));
+                if (!ingestion.hasSucceeded()) {
+                    ingestion.findFailureWrite().ifPresent(stagedWrites::add);
+                }
             } else {
                 stagedWrites.add(write);
             }
@@ -186,8 +192,7 @@ final class StoreWriter {
     }
 
     /** An ingestion cannot be part of a batch, so it precedes its batch, together with the earlier writes of its range. */
-    private void ingestTable(Ingestion ingestion) throws RocksDBException, IOException {
-        KeyRange range = ingestion.loadRange();
+    private boolean ingestTable(Path table, KeyRange range) throws RocksDBException, IOException {
         List<Write> earlierWrites = extractStagedWrites(range);
         if (!earlierWrites.isEmpty()) {
             writeBatch(earlierWrites);
@@ -197,20 +202,29 @@ final class StoreWriter {
         prepareRange(range);
         awaitLevel0Compaction();
         database.moves.recordActivity();
-        monitor.recordIngestion(ingestion.getPath().toFile().length());
-        retryWhileDiskIsFull(() -> {
-            try {
-                ingestLink(ingestion.getPath());
-            } catch (RocksDBException e) {
-                if (!StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
-                    throw e;
-                }
-                // The memtable overlaps the file.
-                flusher.flushAndWait();
-                ingestLink(ingestion.getPath());
+        monitor.recordIngestion(table.toFile().length());
+        try {
+            retryWhileDiskIsFull(() -> ingestAfterNeededFlush(table));
+            return true;
+        } catch (RocksDBException | IOException e) {
+            // If the cause lies in the database and not in the file, its next write or flush fails too.
+            LoggerFactory.getLogger(RocksStateStore.class)
+                    .warn("cannot ingest the received file {}: {}", table, e.toString());
+            return false;
+        }
+    }
+
+    private void ingestAfterNeededFlush(Path table) throws RocksDBException, IOException {
+        try {
+            ingestLink(table);
+        } catch (RocksDBException e) {
+            if (!StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
+                throw e;
             }
-        });
-        ingestion.complete();
+            // The memtable overlaps the file.
+            flusher.flushAndWait();
+            ingestLink(table);
+        }
     }
 
     /** Takes {@code range} out of the deleted ranges, durably, because an ingestion is durable by itself. */

@@ -64,7 +64,8 @@ class ExportIntegrityTest {
         assertThat(driver.exportRows(ROWS, 2).failed()).isTrue();
 
         assertThat(listExports()).isSubsetOf(earlierExports);
-        driver.store.ingestTable(LocalTransfer.receiveExport(driver.store, driver.exportRows(ROWS, 2)));
+        driver.store.ingestTable(
+                LocalTransfer.receiveExport(driver.store, driver.exportRows(ROWS, 2)), null, succeeded -> {});
         assertThat(driver.countRows(StoreDriver.createRange(2, 0, ROW_COUNT))).isEqualTo(ROW_COUNT);
     }
 

@@ -86,7 +86,7 @@ class MovedTablesTest {
             driver.flush();
             driver.pollUntil(() -> driver.store.getDiskUsage().liveTableBytes() < 10_000);
 
-            driver.store.ingestTable(tableId);
+            driver.store.ingestTable(tableId, null, succeeded -> {});
             assertThat(driver.countRows(chunk)).isEqualTo(FILE_ROW_COUNT);
         }
 

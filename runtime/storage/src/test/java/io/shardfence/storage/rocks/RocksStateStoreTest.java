@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
 import java.io.File;
@@ -20,8 +21,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
@@ -240,7 +244,7 @@ class RocksStateStoreTest {
             KeyRange rows = StoreDriver.createRange(0, 0, 500);
             long tableId = driver.transferRows(rows, 1);
             try (StoreSnapshot unused = driver.store.openSnapshot(rows)) {
-                driver.store.ingestTable(tableId);
+                driver.store.ingestTable(tableId, null, succeeded -> {});
                 driver.loadRows(0, 500);
             }
             // Waits for a later compaction.
@@ -253,26 +257,47 @@ class RocksStateStoreTest {
         }
     }
 
+    /** The offsets are in the first block, and counted from the end in the index, the properties and the footer. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, -1_300, -500, -80, -1})
+    void tableDamagedBeforeItsIngestionAddsOnlyItsFailureRecord(int offset) {
+        assertIngestionFails(table -> {
+            byte[] content = Files.readAllBytes(table);
+            content[Math.floorMod(offset, content.length)] ^= 1;
+            Files.write(table, content);
+        });
+    }
+
     @Test
-    void tableDamagedBeforeItsIngestionIsDeletedAndTheStoreReopens() throws IOException {
+    void tableDeletedBeforeItsIngestionAddsOnlyItsFailureRecord() {
+        assertIngestionFails(Files::delete);
+    }
+
+    @Test
+    void readableTableThatCannotBeLinkedAddsOnlyItsFailureRecord() {
+        assertIngestionFails(table -> Files.createDirectories(directory.resolve("state/ingestion.link/child")));
+    }
+
+    private void assertIngestionFails(ThrowingConsumer<Path> fault) {
+        KeyRange ingestedRows = StoreDriver.createRange(1, 0, 500);
         try (StoreDriver driver = openStore()) {
             driver.loadRows(0, 500);
-            driver.flush();
             long tableId = driver.transferRows(StoreDriver.createRange(0, 0, 500), 1);
-            Path table = driver.store.getTableFiles().getPath(tableId);
-            byte[] content = Files.readAllBytes(table);
-            content[100] ^= 1;
-            Files.write(table, content);
+            fault.accept(driver.store.getTableFiles().getPath(tableId));
+            driver.store.put(StoreDriver.createKey(1, 7), KEY);
+            List<Boolean> outcomes = new ArrayList<>();
 
-            driver.store.ingestTable(tableId);
+            driver.store.ingestTable(tableId, new FailureRecord(KEY, KEY), outcomes::add);
 
-            assertThatThrownBy(driver::flush)
-                    .hasMessageContaining("rows are intact")
-                    .hasMessageNotContaining("move it aside");
-            assertThat(table).doesNotExist();
+            assertThat(driver.countRows(ingestedRows)).isOne();
+            assertThat(driver.readValue(StoreDriver.createKey(1, 7))).isEqualTo(KEY);
+            driver.flush();
+            assertThat(outcomes).containsExactly(false);
         }
         try (StoreDriver driver = openStore()) {
-            assertThat(driver.readValue(StoreDriver.createKey(0, 0))).isNotNull();
+            assertThat(driver.readValue(KEY)).isEqualTo(KEY);
+            assertThat(driver.countRows(ingestedRows)).isOne();
+            assertThat(driver.countRows(StoreDriver.createRange(0, 0, 500))).isEqualTo(500);
         }
     }
 

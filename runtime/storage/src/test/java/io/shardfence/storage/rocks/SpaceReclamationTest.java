@@ -123,7 +123,7 @@ class SpaceReclamationTest {
         long tableId = driver.transferRows(StoreDriver.createRange(0, 1_000, 2_000), 0);
         StoreSnapshot snapshot = driver.store.openSnapshot(ALL_ROWS);
         driver.deleteRange(ALL_ROWS);
-        driver.store.ingestTable(tableId);
+        driver.store.ingestTable(tableId, null, succeeded -> {});
         driver.store.put(StoreDriver.createKey(0, 9_000), StoreDriver.createValue(9_000));
         // Pushes the later writes out of level 0, where nothing is unlinked.
         driver.loadRows(1, 8_000);

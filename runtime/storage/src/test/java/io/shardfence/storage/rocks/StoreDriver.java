@@ -93,14 +93,14 @@ final class StoreDriver implements AutoCloseable {
             store.put(createKey(SCRATCH_STORAGE_ID, row), createValue(row));
         }
         KeyRange scratchRange = createRange(SCRATCH_STORAGE_ID, firstRow, endRow);
-        store.ingestTable(transferRows(scratchRange, storageId));
+        store.ingestTable(transferRows(scratchRange, storageId), null, succeeded -> {});
         deleteRange(scratchRange);
     }
 
     /** Exports {@code range} and ingests it under {@code storageId}. Returns the id of the table file. */
     long copyRows(KeyRange range, int storageId) {
         long tableId = transferRows(range, storageId);
-        store.ingestTable(tableId);
+        store.ingestTable(tableId, null, succeeded -> {});
         return tableId;
     }
 

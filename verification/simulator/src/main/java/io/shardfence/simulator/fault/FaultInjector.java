@@ -178,20 +178,14 @@ public final class FaultInjector {
 
             case COPY_DAMAGE -> networkFaults.damageCopyBatches();
             case PIECE_DAMAGE -> networkFaults.damageTablePieces();
-            case EXPORT_DAMAGE -> NodeFaults.damageExports(node);
+            case EXPORT_DAMAGE -> NodeFaults.enableTableFileFault(node, FakeTableFiles::setDamagesExports);
+            case INGESTION_DAMAGE -> NodeFaults.enableTableFileFault(node, FakeTableFiles::setDamagesVerifiedFiles);
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
             case READ_STALL -> node.getDisk().stallReads(durationMs);
             case BLOCK_DAMAGE -> wrongDisks.damageBlocks(node);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);
-            case NO_SPACE_FOR_TABLE_FILES -> {
-                if (!node.isRunning()) {
-                    yield () -> {};
-                }
-                FakeTableFiles files = node.getStateStore().getTableFiles();
-                files.setLacksSpace(true);
-                yield () -> files.setLacksSpace(false);
-            }
+            case NO_SPACE_FOR_TABLE_FILES -> NodeFaults.enableTableFileFault(node, FakeTableFiles::setLacksSpace);
             case WRITE_STALL -> NodeFaults.stallWrites(node);
             case FULL_DISK -> NodeFaults.fillDisk(node, random);
             case CORRUPT_DISK -> wrongDisks.corruptDisk(node);

@@ -33,6 +33,8 @@ public enum FaultKind {
     PIECE_DAMAGE(1),
     /** Damages the target's exports, also before any checksum is taken. */
     EXPORT_DAMAGE(2),
+    /** Damages the target's received files between their verification and their ingestion. */
+    INGESTION_DAMAGE(2),
     /** Keeps new topologies from the target, so that it acts on an old one. */
     TOPOLOGY_LOSS(3),
     DISK_STALL(3),

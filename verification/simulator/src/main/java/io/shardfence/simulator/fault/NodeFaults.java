@@ -5,6 +5,7 @@ import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Begins faults of processes and disks. Each method returns the action that ends its fault. */
@@ -46,13 +47,14 @@ public final class NodeFaults {
         };
     }
 
-    static Runnable damageExports(SimulatedNode node) {
+    /** Turns on a fault of the node's table files, which also ends with its process. */
+    static Runnable enableTableFileFault(SimulatedNode node, BiConsumer<FakeTableFiles, Boolean> setter) {
         if (!node.isRunning()) {
             return () -> {};
         }
         FakeTableFiles files = node.getStateStore().getTableFiles();
-        files.setDamagesExports(true);
-        return () -> files.setDamagesExports(false);
+        setter.accept(files, true);
+        return () -> setter.accept(files, false);
     }
 
     static Runnable congestDisk(SimulatedNode node) {
