@@ -1,5 +1,6 @@
 package io.shardfence.protocol.env;
 
+import java.util.function.LongSupplier;
 /**
  * Admits work in order, at a rate that may change at any time. Work begins once the bytes before it are paid for, so the
  * total exceeds the rate by at most one request. Any thread may call it.
@@ -11,7 +12,7 @@ public final class TokenBucket {
     /** A waiting caller asks again after this long, because the rate may have changed. */
     private static final long MAX_DELAY_US = 50_000;
 
-    private final Scheduler clock;
+    private final LongSupplier clockUs;
     private final long maxCreditUs;
     private double bytesPerUs = Double.POSITIVE_INFINITY;
     private long chargedByteCount;
@@ -23,7 +24,11 @@ public final class TokenBucket {
     }
 
     public TokenBucket(Scheduler clock, long maxCreditUs) {
-        this.clock = clock;
+        this(clock::getNowUs, maxCreditUs);
+    }
+
+    public TokenBucket(LongSupplier clockUs, long maxCreditUs) {
+        this.clockUs = clockUs;
         this.maxCreditUs = maxCreditUs;
     }
 
@@ -60,7 +65,7 @@ public final class TokenBucket {
     }
 
     private void payBytes() {
-        long nowUs = clock.getNowUs();
+        long nowUs = clockUs.getAsLong();
         paidByteCount = Double.isInfinite(bytesPerUs)
                 ? (double) chargedByteCount
                 : Math.min(

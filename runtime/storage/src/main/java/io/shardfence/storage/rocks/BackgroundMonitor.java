@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.env.DiskUsage;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Samples the database and the disk from its own thread, because RocksDB's properties take the database mutex. It paces
- * flushes, compactions and unlinks, and decides when the writer must wait for compaction.
+ * flushes, compactions and unlinks, and slows writes while compaction is behind.
  */
 final class BackgroundMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
@@ -33,14 +34,8 @@ final class BackgroundMonitor {
     /** Beyond this, every two files in level 0 double the rate. */
     private static final int PACED_LEVEL0_FILE_COUNT = 12;
 
-    private static final int STALLING_LEVEL0_FILE_COUNT = 24;
-    private static final long MAX_DEBT_BYTES = 64L << 30;
-
-    /**
-     * The spare space is what the last level and the reserve leave. The upper levels, which may be all old versions,
-     * aim at half of it, and writes wait for compaction beyond this share.
-     */
-    private static final double MAX_SPARE_SHARE = 0.75;
+    /** Exceeds the interval at which a stalled caller asks again. */
+    private static final long MAX_WRITE_CREDIT_US = 50_000;
 
     /**
      * A disk stays nearly full until this many reserves are free. The excess is more than a leader's exports take, or each
@@ -48,11 +43,11 @@ final class BackgroundMonitor {
      */
     private static final double RECOVERY_RESERVE_COUNT = 1.5;
 
-    private static final double UNPACED_SPARE_SHARE = 0.6;
     private static final int MIN_LEVEL_MULTIPLIER = 10;
     private static final int MAX_LEVEL_MULTIPLIER = 40;
 
     final UnlinkPacer unlinks;
+    final TokenBucket writeThrottle = new TokenBucket(() -> System.nanoTime() / 1000, MAX_WRITE_CREDIT_US);
 
     private final StateDatabase database;
     private final StoreThreads threads;
@@ -72,6 +67,7 @@ final class BackgroundMonitor {
     private int levelMultiplier = MIN_LEVEL_MULTIPLIER;
     private volatile long upperLevelBytes;
     private volatile boolean ingestionWaiting;
+    private volatile boolean throttling;
     private volatile boolean compactionBehind;
     private volatile boolean diskNearlyFull;
 
@@ -122,6 +118,11 @@ final class BackgroundMonitor {
         return upperLevelBytes;
     }
 
+    /** Returns whether the {@link #writeThrottle} has a finite rate. */
+    boolean isThrottling() {
+        return throttling;
+    }
+
     boolean isCompactionBehind() {
         return compactionBehind;
     }
@@ -159,14 +160,20 @@ final class BackgroundMonitor {
                 getLevelBytes(statistics, 0) + getLevelBytes(statistics, rocks.getLongProperty("rocksdb.base-level"));
         long maxLevel0CompactionBytes =
                 database.sizes.getMaxLevel0CompactionBytes(freeBytes + transientBytes - reserveBytes);
-        boolean lacksSpace =
-                upperLevelBytes > MAX_SPARE_SHARE * spareBytes || level0CompactionBytes > maxLevel0CompactionBytes;
         // Compaction cannot catch up on a full disk or past a damaged file, and the writer may hold the deletions that
         // help.
-        compactionBehind = !errors.isDiskFull()
-                && errors.listCorruptRanges().isEmpty()
-                && (level0FileCount >= STALLING_LEVEL0_FILE_COUNT || debtBytes > (lacksSpace ? 0 : MAX_DEBT_BYTES));
-        boolean unpaced = compactionBehind || isSpaceLow() || upperLevelBytes > UNPACED_SPARE_SHARE * spareBytes;
+        boolean canCompact = !errors.isDiskFull() && errors.listCorruptRanges().isEmpty();
+        CompactionBacklog backlog = new CompactionBacklog(
+                canCompact ? debtBytes : 0,
+                level0FileCount,
+                (double) level0CompactionBytes / maxLevel0CompactionBytes,
+                (double) upperLevelBytes / Math.max(1, spareBytes));
+        double pressure = backlog.computePressure();
+        compactionBehind = pressure >= 1;
+        writeThrottle.setRate(backlog.computeWriteBytesPerSecond());
+        throttling = pressure > 0;
+        boolean unpaced = throttling || isSpaceLow();
+        database.compactionPriority.setUrgent(unpaced || level0FileCount > PACED_LEVEL0_FILE_COUNT);
         baseBytesPerSecond = unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes, level0FileCount);
         applyRate();
         unlinks.updateRate(usage, transientBytes, isSpaceLow() || errors.isDiskFull());

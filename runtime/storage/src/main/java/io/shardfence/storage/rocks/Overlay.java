@@ -29,6 +29,7 @@ final class Overlay {
     private long nextIndex;
     private int handedOverWriteCount;
     private long committedByteCount;
+    private long newByteCount;
 
     void addPoint(byte[] key, byte @Nullable [] value) {
         Write.Point point = new Write.Point(nextIndex, key, value);
@@ -68,6 +69,13 @@ final class Overlay {
         handedOverWriteCount = 0;
         batches.addFirst(new Batch());
         return () -> batch.written = true;
+    }
+
+    /** Returns the size of the keys and values that were added since the last call. */
+    long takeNewByteCount() {
+        long byteCount = newByteCount;
+        newByteCount = 0;
+        return byteCount;
     }
 
     long getUncommittedByteCount() {
@@ -131,6 +139,7 @@ final class Overlay {
         Batch batch = batches.getFirst();
         batch.writes.add(write);
         batch.byteCount += byteCount + WRITE_OVERHEAD_BYTES;
+        newByteCount += byteCount;
         nextIndex++;
         return batch;
     }

@@ -201,13 +201,26 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public boolean isWriteStalled() {
+        return isThrottled() || isOverlayFull();
+    }
+
+    private boolean isThrottled() {
+        long byteCount = overlay.takeNewByteCount();
+        if (!monitor.isThrottling()) {
+            return false;
+        }
+        monitor.writeThrottle.charge(byteCount);
+        return monitor.writeThrottle.isDelaying();
+    }
+
+    private boolean isOverlayFull() {
         return overlay.getCommittedByteCount() >= database.sizes.getOverlayBytes()
                 || overlay.getCommittedBatchCount() >= MAX_WAITING_BATCH_COUNT;
     }
 
     @Override
     public boolean isCongested() {
-        return (isWriteStalled() && overlay.getOldestBatchAgeMs() >= CONGESTED_BATCH_AGE_MS)
+        return (isOverlayFull() && overlay.getOldestBatchAgeMs() >= CONGESTED_BATCH_AGE_MS)
                 || threads.readers.getQueuedTaskCount() >= CONGESTED_READ_COUNT;
     }
 

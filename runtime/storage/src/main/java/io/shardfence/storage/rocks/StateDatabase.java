@@ -74,6 +74,7 @@ final class StateDatabase {
     final WriteOptions writeOptions;
     final MoveActivity moves;
     final Level0Compactions level0Compactions;
+    final CompactionPriority compactionPriority;
     final RocksDB rocks;
 
     StateDatabase(
@@ -89,6 +90,7 @@ final class StateDatabase {
         this.moves = moves;
         this.instance = instance;
         level0Compactions = instance.registerResource(new Level0Compactions());
+        compactionPriority = instance.registerResource(new CompactionPriority());
         rateLimiter = instance.registerResource(new RateLimiter(INITIAL_BYTES_PER_SECOND, RATE_REFILL_PERIOD_US));
         try {
             fileManager = instance.registerResource(new SstFileManager(
@@ -124,7 +126,7 @@ final class StateDatabase {
                 .setListeners(List.of(
                         instance.registerResource(listener),
                         level0Compactions,
-                        instance.registerResource(new CompactionPriority())));
+                        compactionPriority));
         rocks = instance.openDatabase();
         checkTableFiles();
     }
