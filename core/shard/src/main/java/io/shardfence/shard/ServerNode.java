@@ -362,7 +362,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void sendHeartbeats() {
-        transferControl.leaseJobBudgets(getShardViews());
+        transferControl.reportOpenMoves(getShardViews());
         List<String> savedFiles = server.savedRows().listFiles();
         for (TokenRedemption request : raftHost.getShutdownTokens().listRequests()) {
             server.directory()

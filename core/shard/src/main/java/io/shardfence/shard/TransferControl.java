@@ -25,10 +25,13 @@ final class TransferControl {
         server.pacer().setClusterBudgetUs(decodeBudgetUs(heartbeat.getLatencyBudgetUs()));
     }
 
-    /** Must run more than once a second. */
-    void leaseJobBudgets(List<ShardView> shards) {
+    /** Tells the pacer and the store about open moves, also on followers. Must run more than once a second. */
+    void reportOpenMoves(List<ShardView> shards) {
         for (ShardView shard : shards) {
             for (Copy copy : shard.state().getCopies().getAll()) {
+                if (copy.getMoveId() != 0) {
+                    server.store().recordMoveActivity();
+                }
                 if (copy.getDirective().hasLatencyBudgetUs()) {
                     server.pacer()
                             .leaseBudgetUs(decodeBudgetUs(copy.getDirective().getLatencyBudgetUs()));

@@ -223,6 +223,10 @@ public final class FakeStateStore implements StateStore {
         onEstimate.accept(byteCount[0]);
     }
 
+    /** This store frees space at once. */
+    @Override
+    public void recordMoveActivity() {}
+
     @Override
     public void setBackgroundRate(long bytesPerSecond) {
         backgroundBytesPerSecond = bytesPerSecond;

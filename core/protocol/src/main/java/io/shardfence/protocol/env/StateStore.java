@@ -46,6 +46,9 @@ public interface StateStore extends KeyValueStore {
     /** Paces flushes and compactions. The store exceeds the rate when it must, to avoid a stall or a full disk. */
     void setBackgroundRate(long bytesPerSecond);
 
+    /** Defers the reclamation of space while the disk has room. The caller repeats it every second while a move is open. */
+    void recordMoveActivity();
+
     /**
      * Reports damaged table files, instead of stopping the process. {@code listener} gets a range that encloses the
      * damage, perhaps repeatedly, until the owner deletes it. A range that starts at the empty key means that no deletion

@@ -1,6 +1,7 @@
 package io.shardfence.protocol.env;
 
 import java.util.function.LongSupplier;
+
 /**
  * Admits work in order, at a rate that may change at any time. Work begins once the bytes before it are paid for, so the
  * total exceeds the rate by at most one request. Any thread may call it.

@@ -1,7 +1,7 @@
 package io.shardfence.storage.rocks;
 
-import io.shardfence.protocol.env.TokenBucket;
 import io.shardfence.protocol.env.DiskUsage;
+import io.shardfence.protocol.env.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;

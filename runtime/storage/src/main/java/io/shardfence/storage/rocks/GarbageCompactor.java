@@ -63,9 +63,7 @@ final class GarbageCompactor {
         }
         boolean expectsGarbage = monitor.isDiskNearlyFull();
         int remainingFileCount = expectsGarbage ? FILES_AFTER_GARBAGE : FILES_PER_ROUND;
-        while (remainingFileCount > 0
-                && !pendingIndexes.isEmpty()
-                && (!database.moves.isActive() || monitor.isSpaceLow())) {
+        while (remainingFileCount > 0 && !pendingIndexes.isEmpty() && !compactions.isDeferred()) {
             int index = pendingIndexes.remove(pendingIndexes.size() - 1);
             LiveTable table = tables.get(index);
             if (!isCandidate(table)) {
@@ -75,7 +73,7 @@ final class GarbageCompactor {
             if (hasGarbage(table, expectsGarbage)) {
                 idlePassCount = 0;
                 expectsGarbage = true;
-                remainingFileCount = compactions.compactRange(extendRange(index)) ? FILES_AFTER_GARBAGE : 0;
+                remainingFileCount = compactions.compactUnlessDeferred(extendRange(index)) ? FILES_AFTER_GARBAGE : 0;
             }
         }
     }
@@ -120,9 +118,13 @@ final class GarbageCompactor {
                 && hasGarbage(tables.get(index), true);
     }
 
-    /** Excludes most files above the last level, which are a small part of all that a compaction of their range reads. */
+    /**
+     * Excludes most files above the last level, which are a small part of all that a compaction of their range rewrites: the
+     * files below them, and the wider ones above.
+     */
     private boolean isCandidate(LiveTable table) {
         return table.byteCount() >= MIN_FILE_SHARE * database.sizes.getTableFileBytes()
+                && (table.isInLastLevel() || table.byteCount() >= MIN_GARBAGE_SHARE * monitor.getUpperLevelBytes())
                 && Files.exists(table.path())
                 && table.byteCount() >= MIN_GARBAGE_SHARE * database.estimateTableBytes(table.range());
     }

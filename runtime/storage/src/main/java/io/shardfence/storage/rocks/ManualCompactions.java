@@ -14,12 +14,18 @@ final class ManualCompactions {
     private final BackgroundErrors errors;
     private final BackgroundMonitor monitor;
     private final CompactRangeOptions rangeOptions;
+    private final CompactRangeOptions deferrableOptions;
 
     ManualCompactions(StateDatabase database, BackgroundErrors errors, BackgroundMonitor monitor) {
         this.database = database;
         this.errors = errors;
         this.monitor = monitor;
-        rangeOptions = database.instance
+        rangeOptions = createRangeOptions(database);
+        deferrableOptions = createRangeOptions(database);
+    }
+
+    private static CompactRangeOptions createRangeOptions(StateDatabase database) {
+        return database.instance
                 .registerResource(new CompactRangeOptions())
                 .setAllowWriteStall(true)
                 // The last level can hold tombstones, and versions that a closed snapshot needed.
@@ -28,10 +34,28 @@ final class ManualCompactions {
 
     /** Merges {@code range} from the memtable down to the last level, and returns whether that succeeded. */
     boolean compactRange(KeyRange range) throws RocksDBException {
+        return runCompaction(range, rangeOptions);
+    }
+
+    /** Like {@link #compactRange}, but {@link #updateCancellation} can end it early. */
+    boolean compactUnlessDeferred(KeyRange range) throws RocksDBException {
+        updateCancellation();
+        return runCompaction(range, deferrableOptions);
+    }
+
+    boolean isDeferred() {
+        return database.moves.isActive() && !monitor.isSpaceLow();
+    }
+
+    /** Must run periodically, so that a long compaction does not reach into the next moves. */
+    void updateCancellation() {
+        deferrableOptions.setCanceled(isDeferred());
+    }
+
+    private boolean runCompaction(KeyRange range, CompactRangeOptions options) throws RocksDBException {
         monitor.beginReclaiming();
         try {
-            database.rocks.compactRange(
-                    database.rocks.getDefaultColumnFamily(), range.start(), range.end(), rangeOptions);
+            database.rocks.compactRange(database.rocks.getDefaultColumnFamily(), range.start(), range.end(), options);
             return true;
         } catch (RocksDBException e) {
             handleError(e);

@@ -2,7 +2,7 @@ package io.shardfence.storage.rocks;
 
 import java.util.concurrent.TimeUnit;
 
-/** Tells whether moves are running, from the store's recent exports, ingestions and range deletions. Thread-safe. */
+/** Tells whether moves are running, from their reports and the store's recent exports, ingestions and range deletions. Thread-safe. */
 final class MoveActivity {
     static final long IDLE_TIMEOUT_MS = 2_000;
 

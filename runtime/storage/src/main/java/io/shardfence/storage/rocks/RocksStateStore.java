@@ -93,7 +93,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         reader = new PointReader(database, threads, errors, deletedRanges);
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
         startReclamation(reclaimIntervalMs);
-        threads.writer.submit(this::pollFlusher);
+        // A flush that RocksDB started by itself may fail too, and only the flusher repeats it.
+        threads.writer.repeat(Reclaimer.ROUND_INTERVAL_MS, flusher::poll);
         if (options.partitionsTables()) {
             threads.exporters.submit(TableWriter::warmUp);
         }
@@ -240,6 +241,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
+    public void recordMoveActivity() {
+        database.moves.recordActivity();
+    }
+
+    @Override
     public void setBackgroundRate(long bytesPerSecond) {
         monitor.setRequestedRate(bytesPerSecond);
     }
@@ -268,6 +274,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         ManualCompactions compactions = new ManualCompactions(database, errors, monitor);
         Reclaimer reclaimer =
                 new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, writer, compactions);
+        threads.monitor.repeat(intervalMs, compactions::updateCancellation);
         threads.reclaimer.repeatInBackground(intervalMs, reclaimer::runRound);
         GarbageCompactor compactor = new GarbageCompactor(
                 database, monitor, new GarbageSampler(database, threads, deletedRanges), compactions);
@@ -294,12 +301,6 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                 return new RowCursor(database.rocks, new ReadOptions(), range, sortedOverlay);
             }
         }
-    }
-
-    /** A flush that RocksDB started by itself may fail too, and only the flusher repeats it. */
-    private void pollFlusher() throws RocksDBException {
-        flusher.poll();
-        threads.writer.schedule(Reclaimer.ROUND_INTERVAL_MS, this::pollFlusher);
     }
 
     private RuntimeException createReadError(String action, RocksDBException cause) {

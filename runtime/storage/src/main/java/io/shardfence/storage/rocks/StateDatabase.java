@@ -123,10 +123,7 @@ final class StateDatabase {
                 .setSstFileManager(fileManager)
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
-                .setListeners(List.of(
-                        instance.registerResource(listener),
-                        level0Compactions,
-                        compactionPriority));
+                .setListeners(List.of(instance.registerResource(listener), level0Compactions, compactionPriority));
         rocks = instance.openDatabase();
         checkTableFiles();
     }

@@ -182,12 +182,19 @@ final class StoreThreads {
                     .execute(() -> submit(task));
         }
 
-        /** Runs {@code task} at the lowest priority, and again {@code intervalMs} after each run. */
-        void repeatInBackground(long intervalMs, Task task) {
+        /** Runs {@code task} after {@code intervalMs}, and again that long after each run. */
+        void repeat(long intervalMs, Task task) {
             schedule(intervalMs, () -> {
+                task.run();
+                repeat(intervalMs, task);
+            });
+        }
+
+        /** Like {@link #repeat}, at the lowest priority. */
+        void repeatInBackground(long intervalMs, Task task) {
+            repeat(intervalMs, () -> {
                 lowerPriority();
                 task.run();
-                repeatInBackground(intervalMs, task);
             });
         }
 

@@ -11,7 +11,9 @@ import org.rocksdb.RocksDBException;
  */
 final class UnlinkPacer {
     private static final long MIN_BYTES_PER_SECOND = 64 << 20;
-    private static final int BACKLOG_DEADLINE_S = 6;
+    private static final long MIN_MOVING_BYTES_PER_SECOND = 16 << 20;
+    private static final int BACKLOG_DEADLINE_S = 5;
+    private static final int MOVING_BACKLOG_DEADLINE_S = 20;
 
     /** A larger backlog would itself be a burst at its deadline. */
     private static final long MAX_DEFERRED_BYTES = 4L << 30;
@@ -67,17 +69,25 @@ final class UnlinkPacer {
     }
 
     void updateRate(DiskUsage usage, long obsoleteBytes, boolean needsSpace) throws RocksDBException {
-        long neededRate = Math.max(MIN_BYTES_PER_SECOND, obsoleteBytes / BACKLOG_DEADLINE_S);
-        // The rate stays until the backlog is gone.
-        bytesPerSecond = obsoleteBytes < MIN_BYTES_PER_SECOND ? neededRate : Math.max(neededRate, bytesPerSecond);
-        // The rate 0 unlinks at once.
-        database.fileManager.setDeleteRateBytesPerSecond(needsSpace ? 0 : bytesPerSecond);
-
         double maxBytes =
                 Math.min(MAX_DEFERRED_BYTES, MAX_DEFERRED_SHARE * (usage.freeBytes() - usage.getMarginBytes()));
         boolean moving = database.moves.isActive();
         limitReached = moving && (limitReached || needsSpace || obsoleteBytes + deletedRangeBytes > maxBytes);
+        bytesPerSecond = computeRate(moving, obsoleteBytes, (long) maxBytes, bytesPerSecond);
+        // The rate 0 unlinks at once.
+        database.fileManager.setDeleteRateBytesPerSecond(needsSpace ? 0 : bytesPerSecond);
         setDeferring(moving && !limitReached);
+    }
+
+    /** During moves only the excess over {@code maxDeferredBytes} is due, so the rate settles at that of the new garbage. */
+    static long computeRate(boolean moving, long obsoleteBytes, long maxDeferredBytes, long previousRate) {
+        if (moving) {
+            return Math.max(
+                    MIN_MOVING_BYTES_PER_SECOND, (obsoleteBytes - maxDeferredBytes) / MOVING_BACKLOG_DEADLINE_S);
+        }
+        long neededRate = Math.max(MIN_BYTES_PER_SECOND, obsoleteBytes / BACKLOG_DEADLINE_S);
+        // The rate stays until the backlog is gone.
+        return obsoleteBytes < MIN_BYTES_PER_SECOND ? neededRate : Math.max(neededRate, previousRate);
     }
 
     private void setDeferring(boolean defers) throws RocksDBException {
