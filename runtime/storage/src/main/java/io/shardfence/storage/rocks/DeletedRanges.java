@@ -1,13 +1,9 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -25,17 +21,18 @@ final class DeletedRanges {
     static final int MAX_RANGE_COUNT = 2_048;
 
     private final StateDatabase database;
+    private final SnapshotViews views;
     /** Each value is the first RocksDB sequence number of the batch that deleted the range. */
     private final RangeMap<Long> ranges = new RangeMap<>();
     /** Retired ranges that the durable record may still list, with the first sequence number of their retirement. */
     private final RangeMap<Long> retiredRanges = new RangeMap<>();
 
-    private final IdentityHashMap<Snapshot, KeyRange> openSnapshots = new IdentityHashMap<>();
     private volatile RangeMap<Long> publishedRanges;
     private boolean changed;
 
-    DeletedRanges(StateDatabase database) throws RocksDBException {
+    DeletedRanges(StateDatabase database, SnapshotViews views) throws RocksDBException {
         this.database = database;
+        this.views = views;
         StoreRecord.decode(database.rocks.get(StoreRecord.KEY), database.directory)
                 .forEach(range -> ranges.put(range, 0L));
         publishedRanges = ranges.copy();
@@ -57,7 +54,7 @@ final class DeletedRanges {
             ranges.put(range, database.rocks.getLatestSequenceNumber() + 1);
             changed = true;
         } else {
-            batch.deleteRange(range.start(), range.end());
+            addTombstone(batch, range);
         }
     }
 
@@ -80,7 +77,7 @@ final class DeletedRanges {
             KeyRange part = entry.range().intersect(range);
             retiredRanges.put(part, database.rocks.getLatestSequenceNumber() + 1);
             if (database.listFewKeys(part, new SortedOverlay(part), 0, 0) == null) {
-                batch.deleteRange(part.start(), part.end());
+                addTombstone(batch, part);
             }
         }
         changed |= ranges.remove(range);
@@ -100,32 +97,10 @@ final class DeletedRanges {
         }
     }
 
-    Snapshot openSnapshot(KeyRange range) {
-        Snapshot snapshot = database.rocks.getSnapshot();
-        openSnapshots.put(snapshot, range);
-        return snapshot;
-    }
-
-    void releaseSnapshot(Snapshot snapshot) {
-        openSnapshots.remove(snapshot);
-        database.rocks.releaseSnapshot(snapshot);
-    }
-
-    /** RocksDB cannot close with an open snapshot. */
-    void releaseAllSnapshots() {
-        List.copyOf(openSnapshots.keySet()).forEach(this::releaseSnapshot);
-    }
-
-    @Nullable
-    Snapshot findOldestSnapshot() {
-        return openSnapshots.keySet().stream()
-                .min(Comparator.comparingLong(Snapshot::getSequenceNumber))
-                .orElse(null);
-    }
-
     /** Returns the ranges that were deleted by {@code durableSequence} and are in no snapshot, with adjacent ones merged. */
     List<KeyRange> listUnlinkableRanges(long durableSequence) {
-        return ranges.mergeRanges(entry -> entry.value() <= durableSequence && !isVisibleToSnapshot(entry));
+        return ranges.mergeRanges(
+                entry -> entry.value() <= durableSequence && !views.hasOlderView(entry.range(), entry.value()));
     }
 
     /** Returns whether {@link #unlinkFiles} covers all of {@code range} after a flush. */
@@ -158,9 +133,8 @@ final class DeletedRanges {
         return unlinkableRanges;
     }
 
-    private boolean isVisibleToSnapshot(RangeMap.Entry<Long> entry) {
-        return openSnapshots.entrySet().stream()
-                .anyMatch(snapshot -> snapshot.getValue().overlaps(entry.range())
-                        && snapshot.getKey().getSequenceNumber() < entry.value());
+    private void addTombstone(WriteBatch batch, KeyRange range) throws RocksDBException {
+        views.recordRange(range);
+        batch.deleteRange(range.start(), range.end());
     }
 }

@@ -32,14 +32,14 @@ final class GarbageSampler {
 
     private final StateDatabase database;
     private final StoreThreads threads;
-    private final DeletedRanges deletedRanges;
+    private final SnapshotViews views;
     private final SplittableRandom random = new SplittableRandom(1);
     private final ByteBuffer emptyBuffer = ByteBuffer.allocateDirect(0);
 
-    GarbageSampler(StateDatabase database, StoreThreads threads, DeletedRanges deletedRanges) {
+    GarbageSampler(StateDatabase database, StoreThreads threads, SnapshotViews views) {
         this.database = database;
         this.threads = threads;
-        this.deletedRanges = deletedRanges;
+        this.views = views;
     }
 
     /**
@@ -54,7 +54,7 @@ final class GarbageSampler {
         }
         // Only the writer thread can use a snapshot that it does not own.
         return threads.callOnWriter(() -> {
-            Snapshot snapshot = deletedRanges.findOldestSnapshot();
+            Snapshot snapshot = views.findOldestSnapshot();
             return snapshot == null ? shrinkage : Math.min(shrinkage, computeShrinkage(rows, snapshot));
         });
     }

@@ -19,17 +19,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Snapshot;
 import org.slf4j.LoggerFactory;
 
 /**
- * A RocksDB snapshot of the committed batches, and the open batch's writes on top. The writer thread takes both when it
+ * Reads a {@link SnapshotView}. The writer thread opens that when it
  * reaches the snapshot's position among the writes, and calls wait for that in the background.
  */
 final class RocksSnapshot implements StoreSnapshot {
     private final Context context;
     private final KeyRange range;
-    private final CompletableFuture<Contents> contents = new CompletableFuture<>();
+    private final CompletableFuture<SnapshotView> view = new CompletableFuture<>();
     /** One for the owner and one for each pending call, because native code would crash on a released snapshot. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -41,8 +40,8 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     /** Runs on the writer thread. */
-    void takeContents(StoreWriter writer) {
-        contents.complete(new Contents(context.deletedRanges().openSnapshot(range), writer.createOverlay(range)));
+    void openView() {
+        view.complete(context.writer().openView(RowCursor.excludeReservedKeys(range)));
     }
 
     @Override
@@ -134,18 +133,23 @@ final class RocksSnapshot implements StoreSnapshot {
     /** Returns the key that {@code visitor} refused, or null if it took all. */
     private byte @Nullable [] visitRows(List<KeyRange> ranges, Supplier<ReadOptions> options, RowVisitor visitor)
             throws RocksDBException {
-        Contents taken = context.threads().awaitResult(contents);
-        for (KeyRange subrange : ranges) {
-            try (RowCursor cursor = new RowCursor(
-                    context.database().rocks, options.get().setSnapshot(taken.snapshot()), subrange, taken.overlay())) {
-                for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
-                    if (!visitor.visit(key, cursor)) {
-                        return key;
+        SnapshotView openedView = context.threads().awaitResult(view);
+        SnapshotView.SharedSnapshot base = openedView.acquireBase();
+        try {
+            for (KeyRange subrange : ranges) {
+                try (RowCursor cursor =
+                        openedView.openCursor(context.database().rocks, options.get(), subrange, base)) {
+                    for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
+                        if (!visitor.visit(key, cursor)) {
+                            return key;
+                        }
                     }
                 }
             }
+            return null;
+        } finally {
+            context.views().releaseSnapshot(base);
         }
-        return null;
     }
 
     private void submitCall(StoreThreads.Pool pool, Runnable onDamage, StoreThreads.Task call) {
@@ -163,10 +167,7 @@ final class RocksSnapshot implements StoreSnapshot {
 
     private void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
-            context.threads()
-                    .writer
-                    .submit(() -> context.deletedRanges()
-                            .releaseSnapshot(contents.join().snapshot()));
+            context.threads().writer.submit(() -> context.writer().closeView(view.join()));
         }
     }
 
@@ -176,7 +177,10 @@ final class RocksSnapshot implements StoreSnapshot {
         if (closed || !ranges.stream().allMatch(range::encloses)) {
             throw new IllegalStateException("the snapshot of " + range + " is closed, or does not enclose " + ranges);
         }
-        return ranges.stream().filter(subrange -> !subrange.isEmpty()).toList();
+        return ranges.stream()
+                .map(RowCursor::excludeReservedKeys)
+                .filter(subrange -> !subrange.isEmpty())
+                .toList();
     }
 
     /** What the snapshots of a store share. */
@@ -184,12 +188,11 @@ final class RocksSnapshot implements StoreSnapshot {
             StateDatabase database,
             StoreThreads threads,
             BackgroundErrors errors,
-            DeletedRanges deletedRanges,
+            SnapshotViews views,
+            StoreWriter writer,
             DiskTableFiles tableFiles) {}
 
     private record Export(TableExport result, @Nullable FileChannel channel) {}
-
-    private record Contents(Snapshot snapshot, SortedOverlay overlay) {}
 
     private interface RowVisitor {
         boolean visit(byte[] key, RowCursor cursor) throws RocksDBException;

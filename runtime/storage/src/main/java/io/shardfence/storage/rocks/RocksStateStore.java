@@ -20,7 +20,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * A leveled RocksDB database without a write-ahead log. Writes collect in an {@link Overlay}, and the {@link
- * StoreWriter} applies each committed batch atomically, so a flush is valid at any moment. The empty key is reserved.
+ * StoreWriter} applies each committed batch atomically, so a flush is valid at any moment. The empty key, and those that begin with 0xff, are reserved.
  */
 public final class RocksStateStore implements StateStore, AutoCloseable {
     /** Each committed batch that waits costs every read a lookup. */
@@ -35,6 +35,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final StoreThreads threads;
     private final BackgroundErrors errors;
     private final StateDatabase database;
+    private final SnapshotViews views;
     private final DeletedRanges deletedRanges;
     private final BackgroundMonitor monitor;
     private final Flusher flusher;
@@ -78,7 +79,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     instance,
                     errors.createListener(threads.monitor::submit));
             openedDatabase.complete(database.rocks);
-            deletedRanges = new DeletedRanges(database);
+            views = new SnapshotViews(database, threads);
+            deletedRanges = new DeletedRanges(database, views);
             monitor = new BackgroundMonitor(database, threads, errors, disk);
         } catch (RocksDBException | RuntimeException e) {
             threads.close(() -> {});
@@ -89,9 +91,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                     : StorageException.forFailure("cannot open " + directory, e);
         }
         flusher = new Flusher(database, threads, deletedRanges);
-        writer = new StoreWriter(database, threads, flusher, deletedRanges, monitor, errors);
+        writer = new StoreWriter(database, threads, flusher, deletedRanges, views, monitor, errors);
         reader = new PointReader(database, threads, errors, deletedRanges);
-        snapshotContext = new RocksSnapshot.Context(database, threads, errors, deletedRanges, tableFiles);
+        snapshotContext = new RocksSnapshot.Context(database, threads, errors, views, writer, tableFiles);
+        threads.writer.submit(() ->
+                writer.deletePreservedRows(PreservedRows.getRangeThrough(database.rocks.getLatestSequenceNumber())));
         startReclamation(reclaimIntervalMs);
         // A flush that RocksDB started by itself may fail too, and only the flusher repeats it.
         threads.writer.repeat(Reclaimer.ROUND_INTERVAL_MS, flusher::poll);
@@ -119,7 +123,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     @Override
     public void scan(byte[] start, byte[] end, Visitor visitor) {
         threads.checkRunning();
-        KeyRange range = new KeyRange(start, end);
+        KeyRange range = RowCursor.excludeReservedKeys(new KeyRange(start, end));
         if (range.isEmpty()) {
             return;
         }
@@ -160,7 +164,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public void deleteRange(byte[] start, byte[] end) {
-        KeyRange range = RowCursor.skipReservedKey(new KeyRange(start, end));
+        KeyRange range = RowCursor.excludeReservedKeys(new KeyRange(start, end));
         if (!range.isEmpty()) {
             overlay.addRangeDeletion(range);
         }
@@ -177,7 +181,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
         RocksSnapshot snapshot = new RocksSnapshot(snapshotContext, range);
-        submitAfterWrites(() -> snapshot.takeContents(writer));
+        submitAfterWrites(snapshot::openView);
         return snapshot;
     }
 
@@ -260,7 +264,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     public void close() {
         if (database.rocks.isOwningHandle()) {
             threads.close(() -> database.rocks.cancelAllBackgroundWork(false));
-            deletedRanges.releaseAllSnapshots();
+            views.releaseAllSnapshots();
             tableFiles.close();
             database.instance.close();
         }
@@ -276,8 +280,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
                 new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, writer, compactions);
         threads.monitor.repeat(intervalMs, compactions::updateCancellation);
         threads.reclaimer.repeatInBackground(intervalMs, reclaimer::runRound);
-        GarbageCompactor compactor = new GarbageCompactor(
-                database, monitor, new GarbageSampler(database, threads, deletedRanges), compactions);
+        GarbageCompactor compactor =
+                new GarbageCompactor(database, monitor, new GarbageSampler(database, threads, views), compactions);
+        long renewalIntervalMs = SnapshotRenewer.INTERVAL_MULTIPLIER * intervalMs;
+        threads.renewer.repeatInBackground(
+                renewalIntervalMs, new SnapshotRenewer(snapshotContext, monitor, renewalIntervalMs)::runRound);
         SmallFileMerger merger = new SmallFileMerger(database, compactions);
         threads.compactor.repeatInBackground(intervalMs, () -> {
             if (!errors.isDiskFull()) {
@@ -323,8 +330,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     private static byte[] checkKey(byte[] key) {
-        if (key.length == 0) {
-            throw new IllegalArgumentException("the empty key is reserved");
+        if (key.length == 0 || key[0] == PreservedRows.FIRST_RESERVED_KEY[0]) {
+            throw new IllegalArgumentException("the empty key and keys that begin with 0xff are reserved");
         }
         return key;
     }

@@ -13,47 +13,52 @@ import org.rocksdb.Slice;
 
 /** Iterates over the rows of a range of the database, as an overlay changes them. */
 final class RowCursor implements AutoCloseable {
-    private static final byte[] FIRST_USER_KEY = {0};
+    private static final KeyRange USER_KEYS = new KeyRange(new byte[] {0}, PreservedRows.FIRST_RESERVED_KEY);
 
     private final SortedOverlay overlay;
     private final Slice upperBound;
     private final ReadOptions options;
     private final RocksIterator iterator;
-    private final Iterator<Write.Point> points;
+    private final PointSource points;
     private Write.@Nullable Point nextPoint;
     private byte @Nullable [] nextDatabaseKey;
     private byte @Nullable [] overlayValue;
     private boolean databaseRowConsumed;
+    private boolean pointConsumed = true;
 
     /** {@code range} must not be empty. {@code options} closes with the cursor. */
     RowCursor(RocksDB database, ReadOptions options, KeyRange range, SortedOverlay overlay) {
+        this(database, options, range, overlay, createSource(overlay.iteratePoints(range)));
+    }
+
+    /** {@code points} replace those of {@code overlay}, and close with the cursor. */
+    RowCursor(RocksDB database, ReadOptions options, KeyRange range, SortedOverlay overlay, PointSource points) {
         this.overlay = overlay;
+        this.points = points;
         this.options = options;
         // The bound keeps the iterator from skipping through deleted keys beyond the range.
         upperBound = new Slice(range.end());
         iterator = database.newIterator(options.setIterateUpperBound(upperBound));
-        iterator.seek(skipReservedKey(range).start());
-        points = overlay.iteratePoints(range);
-        advancePoints();
+        iterator.seek(range.start().length == 0 ? USER_KEYS.start() : range.start());
     }
 
-    /** The empty key belongs to the store itself. */
-    static KeyRange skipReservedKey(KeyRange range) {
-        return range.start().length == 0 ? new KeyRange(FIRST_USER_KEY, range.end()) : range;
+    /** The {@link StoreRecord} and the {@link PreservedRows} belong to the store itself. */
+    static KeyRange excludeReservedKeys(KeyRange range) {
+        return range.intersect(USER_KEYS);
     }
 
     /** Moves to the next row and returns its key, or null at the end. */
     byte @Nullable [] advance() throws RocksDBException {
         while (true) {
             byte[] databaseKey = peekDatabaseKey();
-            Write.Point point = nextPoint;
+            Write.Point point = peekPoint();
             int order = point == null ? 1 : databaseKey == null ? -1 : Arrays.compareUnsigned(point.key(), databaseKey);
             databaseRowConsumed = order >= 0 && databaseKey != null;
             if (point == null || order > 0) {
                 overlayValue = null;
                 return databaseKey;
             }
-            advancePoints();
+            pointConsumed = true;
             overlayValue = point.value();
             if (overlayValue != null) {
                 return point.key();
@@ -78,13 +83,22 @@ final class RowCursor implements AutoCloseable {
 
     @Override
     public void close() {
+        points.close();
         iterator.close();
         options.close();
         upperBound.close();
     }
 
-    private void advancePoints() {
-        nextPoint = points.hasNext() ? points.next() : null;
+    private static PointSource createSource(Iterator<Write.Point> points) {
+        return () -> points.hasNext() ? points.next() : null;
+    }
+
+    private Write.@Nullable Point peekPoint() throws RocksDBException {
+        if (pointConsumed) {
+            nextPoint = points.readNextPoint();
+            pointConsumed = false;
+        }
+        return nextPoint;
     }
 
     private byte @Nullable [] peekDatabaseKey() throws RocksDBException {
@@ -105,5 +119,12 @@ final class RowCursor implements AutoCloseable {
             iterator.status();
         }
         return nextDatabaseKey;
+    }
+
+    interface PointSource {
+        /** Returns the point with the next higher key, or null at the end. */
+        Write.@Nullable Point readNextPoint() throws RocksDBException;
+
+        default void close() {}
     }
 }

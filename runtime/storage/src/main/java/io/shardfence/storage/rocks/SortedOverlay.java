@@ -63,6 +63,10 @@ final class SortedOverlay {
         return points.subMap(subrange.start(), subrange.end()).values().iterator();
     }
 
+    boolean hidesKey(byte[] key) {
+        return points.containsKey(key) || findDeletionEnd(key) != null;
+    }
+
     /** Returns the end of the deleted range that hides the database's {@code key}, or null if there is none. */
     byte @Nullable [] findDeletionEnd(byte[] key) {
         RangeMap.Entry<Boolean> entry = deletedRanges.findEntry(key);

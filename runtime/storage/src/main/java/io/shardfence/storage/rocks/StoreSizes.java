@@ -22,6 +22,11 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
         return Math.min(Math.min(memoryBudgetBytes / 16, diskCapacityBytes / 128), 64 * MIB);
     }
 
+    /** The keys that were written within the ranges of open snapshots. */
+    long getChangedKeyBytes() {
+        return getOverlayBytes() / 2;
+    }
+
     /** One memtable fills while another is flushed. */
     long getMemtableBytes() {
         return Math.max(MIB, Math.min(Math.min(memoryBudgetBytes / 8, diskCapacityBytes / 512), 128 * MIB));
@@ -35,7 +40,11 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
 
     /** The block cache holds the indexes and filters too. */
     long getCacheBytes() {
-        return memoryBudgetBytes - getOverlayBytes() - 2 * getMemtableBytes() - getOpenFileCount() * OPEN_FILE_BYTES;
+        return memoryBudgetBytes
+                - getOverlayBytes()
+                - getChangedKeyBytes()
+                - 2 * getMemtableBytes()
+                - getOpenFileCount() * OPEN_FILE_BYTES;
     }
 
     /** Reclaiming a chunk rewrites the file at each of its ends, and a copy's files of 16 MiB must count as full enough. */

@@ -35,6 +35,7 @@ final class StoreThreads {
     final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool reclaimer = new Pool("reclaim", 1);
     final Pool compactor = new Pool("compact", 1);
+    final Pool renewer = new Pool("renew", 1);
     final Pool monitor = new Pool("monitor", 1);
 
     private final RocksInstance instance;
@@ -118,7 +119,7 @@ final class StoreThreads {
     /** Discards the queued tasks, runs {@code cancellation}, and waits for the running tasks. */
     void close(Runnable cancellation) {
         closed = true;
-        List<Pool> pools = List.of(writer, readers, pageReaders, exporters, reclaimer, compactor, monitor);
+        List<Pool> pools = List.of(writer, readers, pageReaders, exporters, reclaimer, compactor, renewer, monitor);
         pools.forEach(pool -> pool.executor.shutdownNow());
         cancellation.run();
         try {

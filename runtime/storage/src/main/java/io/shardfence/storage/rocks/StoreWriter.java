@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ final class StoreWriter {
     private final StoreThreads threads;
     private final Flusher flusher;
     private final DeletedRanges deletedRanges;
+    private final SnapshotViews views;
     private final BackgroundMonitor monitor;
     private final BackgroundErrors errors;
     private final IngestExternalFileOptions ingestionOptions;
@@ -49,6 +51,7 @@ final class StoreWriter {
             StoreThreads threads,
             Flusher flusher,
             DeletedRanges deletedRanges,
+            SnapshotViews views,
             BackgroundMonitor monitor,
             BackgroundErrors errors) {
         this.errors = errors;
@@ -56,6 +59,7 @@ final class StoreWriter {
         this.threads = threads;
         this.flusher = flusher;
         this.deletedRanges = deletedRanges;
+        this.views = views;
         this.monitor = monitor;
         ingestionOptions = database.instance
                 .registerResource(new IngestExternalFileOptions())
@@ -98,13 +102,40 @@ final class StoreWriter {
         unlinkCorruptFiles();
     }
 
-    /** Returns what a RocksDB snapshot that is taken now needs on top, to show {@code range} as the logic saw it. */
-    SortedOverlay createOverlay(KeyRange range) {
+    /** Returns {@code range} as the logic saw it after the staged writes. */
+    SnapshotView openView(KeyRange range) {
         SortedOverlay overlay = new SortedOverlay(range, deletedRanges.getPublishedRanges());
         stagedWrites.subList(indexedWriteCount, stagedWrites.size()).forEach(stagedIndex::apply);
         indexedWriteCount = stagedWrites.size();
         stagedIndex.applyTo(overlay, range);
-        return overlay;
+        return views.openView(range, overlay);
+    }
+
+    void closeView(SnapshotView view) throws RocksDBException, IOException {
+        views.closeView(view);
+        PreservedRows rows = view.preservedRows;
+        if (rows != null) {
+            deletePreservedRows(rows.getRange());
+        }
+    }
+
+    /** Returns false if {@code view} is closed. It changes no visible row, so it may run within any batch. */
+    boolean preserveRows(SnapshotView view, List<Write.Point> rows) throws RocksDBException, IOException {
+        if (view.changes == null) {
+            return false;
+        }
+        PreservedRows preservedRows = Objects.requireNonNullElse(
+                view.preservedRows, new PreservedRows(database.rocks.getLatestSequenceNumber() + 1));
+        view.preservedRows = preservedRows;
+        writeBatch(rows.stream().<Write>map(preservedRows::encodeRow).toList());
+        return true;
+    }
+
+    void deletePreservedRows(KeyRange range) throws RocksDBException, IOException {
+        try (WriteBatch batch = new WriteBatch()) {
+            addRangeDeletion(batch, range);
+            retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
+        }
     }
 
     private void replaceStagedWrites(List<Write> writes) {
@@ -146,7 +177,9 @@ final class StoreWriter {
                 .sum())) {
             for (KeyRange range : ranges.mergeRanges(entry -> true)) {
                 addRangeDeletion(batch, range);
+                database.moves.recordActivity();
             }
+            views.recordPoints(points);
             addPoints(batch, points);
             monitor.recordWrite(batch.getDataSize());
             retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
@@ -183,12 +216,12 @@ final class StoreWriter {
                 MAX_POINT_DELETED_BYTES);
         if (keys == null) {
             deletedRanges.deleteRange(batch, range);
-        } else {
+        } else if (!keys.isEmpty()) {
+            views.recordRange(range);
             for (byte[] key : keys) {
                 batch.delete(key);
             }
         }
-        database.moves.recordActivity();
     }
 
     /** An ingestion cannot be part of a batch, so it precedes its batch, together with the earlier writes of its range. */
@@ -202,6 +235,7 @@ final class StoreWriter {
         prepareRange(range);
         awaitLevel0Compaction();
         database.moves.recordActivity();
+        views.recordRange(range);
         monitor.recordIngestion(table.toFile().length());
         try {
             retryWhileDiskIsFull(() -> ingestAfterNeededFlush(table));

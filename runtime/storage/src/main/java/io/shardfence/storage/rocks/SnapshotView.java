@@ -1,0 +1,71 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.Snapshot;
+
+/**
+ * The rows of a range at one instant: a RocksDB snapshot, the {@link PreservedRows} on top of it once the {@link
+ * SnapshotRenewer} has replaced that snapshot, and the writes of the batch that was open.
+ */
+final class SnapshotView {
+    final KeyRange range;
+    final SortedOverlay overlay;
+    final long openSequence;
+    final long openTimeNs = System.nanoTime();
+
+    /** Since the newest RocksDB snapshot, or null if that will not be replaced. Only the writer thread uses it. */
+    @Nullable
+    RangeChanges changes;
+
+    /** They are valid on top of every RocksDB snapshot that the view has had. Only the writer thread sets it. */
+    volatile @Nullable PreservedRows preservedRows;
+
+    private SharedSnapshot base;
+
+    SnapshotView(KeyRange range, SortedOverlay overlay, SharedSnapshot base) {
+        this.range = range;
+        this.overlay = overlay;
+        this.base = base;
+        openSequence = base.snapshot().getSequenceNumber();
+        changes = new RangeChanges(range);
+    }
+
+    /** The caller must pass the result to {@link SnapshotViews#releaseSnapshot}. */
+    synchronized SharedSnapshot acquireBase() {
+        base.referenceCount().incrementAndGet();
+        return base;
+    }
+
+    /** Only the writer thread may use the result. */
+    synchronized SharedSnapshot getBase() {
+        return base;
+    }
+
+    /** Takes over the caller's reference to {@code newBase}, and returns that to the previous one. */
+    synchronized SharedSnapshot replaceBase(SharedSnapshot newBase) {
+        SharedSnapshot previousBase = base;
+        base = newBase;
+        return previousBase;
+    }
+
+    /** {@code acquiredBase} must be a result of {@link #acquireBase}. */
+    RowCursor openCursor(RocksDB database, ReadOptions options, KeyRange subrange, SharedSnapshot acquiredBase) {
+        options.setSnapshot(acquiredBase.snapshot());
+        PreservedRows rows = preservedRows;
+        return rows == null
+                ? new RowCursor(database, options, subrange, overlay)
+                : new RowCursor(
+                        database,
+                        options,
+                        subrange,
+                        overlay,
+                        rows.openSource(database, subrange, overlay.iteratePoints(subrange)));
+    }
+
+    /** Native code would crash on a released snapshot, so its users are counted. */
+    record SharedSnapshot(Snapshot snapshot, AtomicInteger referenceCount) {}
+}
