@@ -96,11 +96,11 @@ public final class Pacer {
 
     /** Records how long the disk took to write and sync the log. Any thread may call it. */
     public void recordLogSync(long durationUs) {
-        disk.recordDuration(durationUs);
+        disk.writes.recordDuration(durationUs);
         usersUntilMs = scheduler.getNowMs() + LEASE_MS;
     }
 
-    /** Returns how often a saturated disk has cut the rate of {@link Direction#LOCAL}. */
+    /** Returns how often a saturated disk has cut the rate of bulk reads or writes. */
     public long getDiskCutCount() {
         return disk.getCutCount();
     }
@@ -109,7 +109,7 @@ public final class Pacer {
         return switch (direction) {
             case INBOUND -> inbound;
             case OUTBOUND -> outbound;
-            case LOCAL -> disk.pacer.reads();
+            case LOCAL -> disk.reads.bucket;
         };
     }
 }

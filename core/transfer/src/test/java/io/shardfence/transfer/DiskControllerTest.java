@@ -68,6 +68,27 @@ class DiskControllerTest {
     }
 
     @Test
+    void repeatedLongStallsCutTheRateOnlyOnce() {
+        sliceBytes = Long.MAX_VALUE;
+        scheduler.repeat(10, () -> pacer.recordLogSync(scheduler.getNowMs() % 3_000 > 2_600 ? 80_000 : 500));
+        scheduler.runFor(29_000);
+        assertThat(pacer.disk.writes.bucket.getRate()).isBetween(390.0 * (1 << 20), 420.0 * (1 << 20));
+        assertThat(pacer.disk.reads.bucket.getRate()).isInfinite();
+    }
+
+    @Test
+    void rateFollowsADiskThatBecomesSlow() {
+        sliceBytes = 60 << 20;
+        scheduler.runFor(10_000);
+        sliceBytes = 6 << 20;
+        scheduler.runFor(2_000);
+        syncCount = 0;
+        delayedSyncCount = 0;
+        scheduler.runFor(20_000);
+        assertThat(delayedSyncCount).isLessThan(syncCount / 100);
+    }
+
+    @Test
     void waitsForAProcessorCostNothing() {
         sliceBytes = Long.MAX_VALUE;
         SplittableRandom random = new SplittableRandom(1);
@@ -101,11 +122,11 @@ class DiskControllerTest {
     }
 
     private void writeBlock() {
-        Grant.request(scheduler, pacer.disk.pacer.writes(), BLOCK_BYTES, () -> {
+        Grant.request(scheduler, pacer.disk.writes.bucket, BLOCK_BYTES, () -> {
             long durationMs = 1 + admitBytes(BLOCK_BYTES);
             scheduler.schedule(durationMs, () -> {
                 writtenByteCount += BLOCK_BYTES;
-                pacer.disk.recordDuration(1000 * durationMs);
+                pacer.disk.writes.recordDuration(1000 * durationMs);
                 writeBlock();
             });
         });

@@ -49,7 +49,8 @@ class PacerTest {
 
     @Test
     void workGoesOnWhileLatencyRisesWithoutEnd() {
-        scheduler.repeat(1, () -> pacer.recordLogSync(10_000 + 50 * Math.max(0, scheduler.getNowMs() - 5_000)));
+        scheduler.repeat(
+                1, () -> pacer.disk.reads.recordDuration(10_000 + 50 * Math.max(0, scheduler.getNowMs() - 5_000)));
         scheduler.runFor(5_000);
         acquireForever();
         scheduler.runFor(10_000);

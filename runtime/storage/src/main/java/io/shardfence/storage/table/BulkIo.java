@@ -73,7 +73,7 @@ final class BulkIo {
 
     /** Records a read of the state store, and blocks until the disk can spare the next. */
     void paceRead(long byteCount, long durationNs) {
-        recordDuration(durationNs);
+        recordDuration(DiskPacer::reads, durationNs);
         awaitTurn(DiskPacer::reads, byteCount);
     }
 
@@ -81,7 +81,7 @@ final class BulkIo {
     private void chargeWrites(long byteCount) {
         DiskPacer current = pacer;
         if (current != null) {
-            current.writes().charge(Math.min(byteCount, 4L * BLOCK_BYTES));
+            current.writes().bucket().charge(Math.min(byteCount, 4L * BLOCK_BYTES));
         }
     }
 
@@ -118,7 +118,8 @@ final class BulkIo {
     }
 
     private void runPaced(boolean isWrite, int byteCount, Task operation) throws IOException {
-        awaitTurn(isWrite ? DiskPacer::writes : DiskPacer::reads, byteCount);
+        Function<DiskPacer, DiskPacer.Rate> kind = isWrite ? DiskPacer::writes : DiskPacer::reads;
+        awaitTurn(kind, byteCount);
         slots.acquireUninterruptibly();
         long startNs = System.nanoTime();
         try {
@@ -127,29 +128,29 @@ final class BulkIo {
             slots.release();
         }
         long durationNs = System.nanoTime() - startNs;
-        recordDuration(durationNs);
+        recordDuration(kind, durationNs);
         DiskPacer current = pacer;
         if (current != null && byteCount == BLOCK_BYTES) {
             slots.setSlotCount(current.queueDepth().recordBlock(isWrite, TimeUnit.NANOSECONDS.toMicros(durationNs)));
         }
     }
 
-    private void awaitTurn(Function<DiskPacer, TokenBucket> kind, long byteCount) {
+    private void awaitTurn(Function<DiskPacer, DiskPacer.Rate> kind, long byteCount) {
         DiskPacer current = pacer;
         if (current == null) {
             return;
         }
-        TokenBucket bucket = kind.apply(current);
+        TokenBucket bucket = kind.apply(current).bucket();
         long ticket = bucket.charge(byteCount);
         for (long delayUs; (delayUs = bucket.getDelayUs(ticket)) > 0; ) {
             LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(delayUs));
         }
     }
 
-    private void recordDuration(long durationNs) {
+    private void recordDuration(Function<DiskPacer, DiskPacer.Rate> kind, long durationNs) {
         DiskPacer current = pacer;
         if (current != null) {
-            current.durationListener().accept(TimeUnit.NANOSECONDS.toMicros(durationNs));
+            kind.apply(current).durationListener().accept(TimeUnit.NANOSECONDS.toMicros(durationNs));
         }
     }
 

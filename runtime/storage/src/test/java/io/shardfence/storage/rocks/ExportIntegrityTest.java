@@ -52,13 +52,12 @@ class ExportIntegrityTest {
         driver.store
                 .getTableFiles()
                 .setDiskPacer(new DiskPacer(
-                        bucket,
-                        bucket,
-                        durationUs -> {
+                        new DiskPacer.Rate(bucket, durationUs -> {
                             if (readCount.incrementAndGet() == 4) {
                                 flipBit(offset);
                             }
-                        },
+                        }),
+                        new DiskPacer.Rate(bucket, durationUs -> {}),
                         (isWrite, durationUs) -> 1));
 
         assertThat(driver.exportRows(ROWS, 2).failed()).isTrue();

@@ -1,0 +1,114 @@
+package io.shardfence.transfer;
+
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.TokenBucket;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps either the bulk reads or the bulk writes of a disk below the rate at which a queue stands in front of it. One slow
+ * operation proves nothing, because disks and threads stall by themselves. A saturated disk delays some operation in
+ * every interval.
+ */
+final class DiskRateController {
+    private static final int SATURATED_INTERVAL_COUNT = 2;
+
+    /** Throughput is averaged over this many intervals, which outlast the burst that a throttled disk admits. */
+    private static final int AVERAGED_INTERVAL_COUNT = 10;
+
+    private static final int HISTORY_INTERVAL_COUNT = 300;
+
+    /** The share of a saturated disk's throughput that bulk I/O keeps. */
+    private static final double CUT_FACTOR = 0.8;
+
+    /** The rate doubles within this time after a cut: slowly at first, where the limit was, and then ever faster. */
+    private static final double DOUBLING_TIME_MS = 20_000;
+
+    /** Delay at a lower throughput has another cause. */
+    private static final double MIN_BYTES_PER_SECOND = 16 << 20;
+
+    final TokenBucket bucket;
+    private final Scheduler clock;
+    private final RecentMinimum recentDurationsUs = new RecentMinimum();
+
+    /** The ends of the recent intervals, oldest first. */
+    private final List<Sample> history = new ArrayList<>();
+
+    private long minDurationUs = Long.MAX_VALUE;
+    private long maxDurationUs;
+    private int delayedIntervalCount;
+    private double cutBytesPerSecond = Double.POSITIVE_INFINITY;
+    private long cutTimeMs;
+    private long cutCount;
+
+    private record Sample(long timeMs, long byteCount) {}
+
+    DiskRateController(Scheduler clock) {
+        this.clock = clock;
+        bucket = new TokenBucket(clock);
+        history.add(new Sample(clock.getNowMs(), 0));
+    }
+
+    /** Any thread may call it. */
+    synchronized void recordDuration(long durationUs) {
+        minDurationUs = Math.min(minDurationUs, durationUs);
+        maxDurationUs = Math.max(maxDurationUs, durationUs);
+    }
+
+    boolean isActive() {
+        return computeThroughput(history.size() - 1, AVERAGED_INTERVAL_COUNT) >= MIN_BYTES_PER_SECOND / 16;
+    }
+
+    long getCutCount() {
+        return cutCount;
+    }
+
+    /** Ends an interval. Waits for a processor explain a delay of {@code schedulingDelayUs}. */
+    void adjustRate(long budgetUs, long schedulingDelayUs) {
+        long nowMs = clock.getNowMs();
+        history.add(new Sample(nowMs, bucket.getChargedByteCount()));
+        // The operations behind a stall wait for half of it on average.
+        boolean isDelayed = (takeLongestDelayUs(nowMs) - schedulingDelayUs) / 2 > budgetUs;
+        delayedIntervalCount = isDelayed ? delayedIntervalCount + 1 : 0;
+        // A delay that outlasts the cuts shows that the disk has become slower than its history says.
+        int keptCount =
+                delayedIntervalCount >= AVERAGED_INTERVAL_COUNT ? AVERAGED_INTERVAL_COUNT : HISTORY_INTERVAL_COUNT;
+        history.subList(0, Math.max(0, history.size() - 1 - keptCount)).clear();
+        if (delayedIntervalCount >= SATURATED_INTERVAL_COUNT) {
+            cutRate(CUT_FACTOR * estimateCapacity(), nowMs);
+        }
+        double growth = Math.pow(2, Math.pow((nowMs - cutTimeMs) / DOUBLING_TIME_MS, 2));
+        bucket.setRate(budgetUs == Pacer.UNLIMITED_BUDGET_US ? Double.POSITIVE_INFINITY : cutBytesPerSecond * growth);
+    }
+
+    /** The best recent throughput counts, so that stalls with another cause cannot cut the rate again and again. */
+    private double estimateCapacity() {
+        double capacity = computeThroughput(history.size() - 1, SATURATED_INTERVAL_COUNT);
+        for (int index = AVERAGED_INTERVAL_COUNT; index < history.size(); index++) {
+            capacity = Math.max(capacity, computeThroughput(index, AVERAGED_INTERVAL_COUNT));
+        }
+        return capacity;
+    }
+
+    private double computeThroughput(int endIndex, int intervalCount) {
+        Sample start = history.get(Math.max(0, endIndex - intervalCount));
+        Sample end = history.get(endIndex);
+        return (end.byteCount - start.byteCount) * 1000.0 / Math.max(1, end.timeMs - start.timeMs);
+    }
+
+    private void cutRate(double bytesPerSecond, long nowMs) {
+        if (bytesPerSecond >= MIN_BYTES_PER_SECOND) {
+            cutBytesPerSecond = bytesPerSecond;
+            cutTimeMs = nowMs;
+            cutCount++;
+        }
+    }
+
+    /** A delay is what an operation takes beyond the fastest recent one. */
+    private synchronized long takeLongestDelayUs(long nowMs) {
+        long delayUs = Math.max(0, maxDurationUs - recentDurationsUs.addValue(minDurationUs, nowMs));
+        minDurationUs = Long.MAX_VALUE;
+        maxDurationUs = 0;
+        return delayUs;
+    }
+}
