@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftOutgoingSnapshot;
 import io.shardfence.protocol.wire.RaftSnapshotPage;
 import io.shardfence.protocol.wire.RaftSnapshotPull;
 import io.shardfence.protocol.wire.RaftSnapshotReply;
@@ -52,26 +53,55 @@ final class OutgoingSnapshot {
     private boolean exportFailed;
     private boolean closed;
 
-    OutgoingSnapshot(int node, long id, RaftGroup group, HostContext host) {
-        this.node = node;
-        this.id = id;
+    private OutgoingSnapshot(RaftOutgoingSnapshot record, StoreSnapshot snapshot, RaftGroup group, HostContext host) {
+        this.snapshot = snapshot;
         this.group = group;
         this.host = host;
-        group.applier.saveState();
-        state = group.applier.getAppliedState();
-        rowByteCount = group.applier.getRowByteCount();
+        node = record.getReceiver();
+        id = record.getTransferId();
+        state = record.getState();
+        rowByteCount = record.getRowByteCount();
         endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
-        snapshot = host.stateStore.openSnapshot(
-                new KeyRange(StorageFormat.getGroupPrefix(group.id), endKey.toByteArray()));
         writeBudgetBytes = host.budget.backlogBytes();
         appendedBytesAtStart = host.appendedBytes;
         lastHeardMs = host.getNowMs();
         lastProgressMs = lastHeardMs;
+    }
+
+    static OutgoingSnapshot createSnapshot(int node, long id, RaftGroup group, HostContext host) {
+        group.applier.saveState();
+        RaftOutgoingSnapshot record = RaftOutgoingSnapshot.newBuilder()
+                .setGroup(group.id)
+                .setReceiver(node)
+                .setTransferId(id)
+                .setState(group.applier.getAppliedState())
+                .setRowByteCount(group.applier.getRowByteCount())
+                .build();
+        OutgoingSnapshot outgoing = new OutgoingSnapshot(record, openStoreSnapshot(record, host), group, host);
         // The receiver discards its state on this offer, so a crash here must not take the offered one back.
         host.flusher.request(() -> {
-            durable = true;
-            sendReply();
+            outgoing.durable = true;
+            outgoing.sendReply();
         });
+        return outgoing;
+    }
+
+    static OutgoingSnapshot resumeSnapshot(
+            RaftOutgoingSnapshot record, StoreSnapshot checkpoint, RaftGroup group, HostContext host) {
+        OutgoingSnapshot outgoing = new OutgoingSnapshot(record, checkpoint, group, host);
+        outgoing.durable = true;
+        return outgoing;
+    }
+
+    /** A transfer of one table costs less to repeat than a checkpoint does. */
+    private static StoreSnapshot openStoreSnapshot(RaftOutgoingSnapshot record, HostContext host) {
+        KeyRange range = new KeyRange(
+                StorageFormat.getGroupPrefix(record.getGroup()), StorageFormat.getGroupEnd(record.getGroup()));
+        if (record.getRowByteCount() <= host.budget.tableBytes()) {
+            return host.stateStore.openSnapshot(range);
+        }
+        host.flusher.commitBatch();
+        return host.stateStore.openCheckpoint(range, record.toByteString());
     }
 
     boolean isActive() {

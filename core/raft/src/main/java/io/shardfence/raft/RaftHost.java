@@ -70,6 +70,9 @@ public final class RaftHost {
                 .forEach(group -> StorageFormat.deleteGroup(host.stateStore, group));
         host.updateBudget();
         copyGroups().forEach(RaftGroup::start);
+        host.stateStore
+                .recoverCheckpoints()
+                .forEach((label, checkpoint) -> SnapshotSender.resumeTransfer(host, label, checkpoint));
         host.flusher.scheduleNextFlush();
         lastAuditMs = host.getNowMs();
         runTick();

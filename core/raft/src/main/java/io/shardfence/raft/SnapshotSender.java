@@ -1,5 +1,9 @@
 package io.shardfence.raft;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.StoreSnapshot;
+import io.shardfence.protocol.wire.RaftOutgoingSnapshot;
 import io.shardfence.protocol.wire.RaftSnapshotOpen;
 import io.shardfence.protocol.wire.RaftSnapshotReply;
 import io.shardfence.protocol.wire.RaftSnapshotRequest;
@@ -22,11 +26,28 @@ final class SnapshotSender {
         verifier = new SourceVerifier(group.id, host);
     }
 
+    /** Resumes a transfer of an earlier process, unless the group no longer has that state or a later one. */
+    static void resumeTransfer(HostContext host, ByteString label, StoreSnapshot checkpoint) {
+        RaftOutgoingSnapshot record = Protos.parse(RaftOutgoingSnapshot.parser(), label.toByteArray());
+        RaftGroup group = host.groups.get(record.getGroup());
+        if (group == null
+                || !group.applier.hasUsableState()
+                || group.applier.getAppliedIndex() < record.getState().getIndex()
+                || group.snapshotSender.snapshots.containsKey(record.getReceiver())) {
+            checkpoint.close();
+            return;
+        }
+        host.hitProbe(RaftProbe.SNAPSHOT_RESUMED_BY_SOURCE);
+        group.snapshotSender.snapshots.put(
+                record.getReceiver(), OutgoingSnapshot.resumeSnapshot(record, checkpoint, group, host));
+        group.requestFlush();
+    }
+
     void onRequest(int node, RaftSnapshotRequest request) {
         OutgoingSnapshot snapshot = snapshots.get(node);
         if (snapshot == null || snapshot.id != request.getTransferId()) {
             if (request.hasOpen() && admitRequest(node, request.getOpen())) {
-                snapshots.put(node, new OutgoingSnapshot(node, request.getTransferId(), group, host));
+                snapshots.put(node, OutgoingSnapshot.createSnapshot(node, request.getTransferId(), group, host));
                 group.requestFlush();
             } else if (!request.hasEnd()) {
                 sendEnd(node, request.getTransferId());

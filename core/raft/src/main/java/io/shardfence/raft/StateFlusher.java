@@ -82,7 +82,8 @@ final class StateFlusher {
         }
     }
 
-    private void commitBatch() {
+    /** No state machine may be in the middle of an entry. */
+    void commitBatch() {
         changedGroups.drain(group -> group.applier.saveState());
         host.stateStore.commit();
         unflushed = true;

@@ -125,6 +125,7 @@ class SnapshotTest {
                 cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotRequest());
         startSlowTransfer(cluster);
         Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+        cluster.getNode(1).disk.deleteCheckpoints();
         cluster.restartNode(1);
         cluster.commitCommands(200);
         cluster.waitUntil(() -> cluster.getNode(1).getLastIndex(GROUP)
@@ -135,6 +136,24 @@ class SnapshotTest {
         cluster.waitForConvergence(GROUP);
 
         assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_ABANDONED)).isEqualTo(1);
+    }
+
+    @Test
+    void transferSurvivesRestartsOfItsSourceAndItsReceiver() {
+        TestCluster cluster = createWithLaggingNode();
+        startSlowTransfer(cluster);
+        for (int node : new int[] {1, 3, 1}) {
+            Runnable stopDropping = cluster.dropMessages((sender, receiver, message) -> message.hasSnapshotRequest());
+            cluster.restartNode(node);
+            cluster.commitCommands(20);
+            stopDropping.run();
+        }
+
+        assertTransferEndsWithoutRestart(cluster);
+        assertThat(cluster.getProbeCount(RaftProbe.SNAPSHOT_RESUMED_BY_SOURCE)).isEqualTo(2);
+        cluster.scheduler.runFor(2_000);
+        cluster.restartNode(1);
+        assertThat(cluster.getNode(1).stateStore.getOpenSnapshotCount()).isZero();
     }
 
     @Test

@@ -1,9 +1,11 @@
 package io.shardfence.fakes;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +36,7 @@ public final class FakeDisk {
     private final SpaceLedger space;
     private final List<KeyRange> corruptRanges = new ArrayList<>();
     private final Map<String, List<Row>> savedRows = new TreeMap<>();
+    private final Map<ByteString, Checkpoint> checkpoints = new LinkedHashMap<>();
     private Consumer<DiskProbe> probeListener = probe -> {};
     private LogImage durableLog = new LogImage();
     private @Nullable FakeProcess owner;
@@ -57,6 +60,7 @@ public final class FakeDisk {
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
         copy.stateHistory.copyFrom(stateHistory);
         copy.tableImage.copyFrom(tableImage);
+        copy.checkpoints.putAll(checkpoints);
         copy.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
         return copy;
     }
@@ -166,6 +170,17 @@ public final class FakeDisk {
         return congested || nearlyFull;
     }
 
+    /** As the real store does when it needs their space. */
+    public void deleteCheckpoints() {
+        checkpoints.clear();
+    }
+
+    Map<ByteString, Checkpoint> getCheckpoints() {
+        return checkpoints;
+    }
+
+    record Checkpoint(KeyRange range, StateImage image) {}
+
     SpaceLedger getSpace() {
         return space;
     }
@@ -192,6 +207,9 @@ public final class FakeDisk {
         persistLogWrites(random.nextBoolean() ? 0 : random.nextInt(unsyncedLogWrites.size() + 1));
         unsyncedLogWrites.clear();
         stateHistory.recover(random);
+        if (space.isNearlyFull()) {
+            deleteCheckpoints();
+        }
         space.setStateByteCount(stateHistory.getDurableImage().byteCount(), MAX_RECLAIM_DELAY_US);
     }
 

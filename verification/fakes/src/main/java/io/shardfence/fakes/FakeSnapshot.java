@@ -17,9 +17,11 @@ final class FakeSnapshot implements StoreSnapshot {
     private final FakeStateStore store;
     private final KeyRange range;
     private final StateImage image;
+    private final Runnable onClose;
     private boolean closed;
 
-    FakeSnapshot(FakeStateStore store, KeyRange range, StateImage image) {
+    FakeSnapshot(FakeStateStore store, KeyRange range, StateImage image, Runnable onClose) {
+        this.onClose = onClose;
         this.store = store;
         this.range = range;
         this.image = image;
@@ -79,6 +81,7 @@ final class FakeSnapshot implements StoreSnapshot {
         if (!closed) {
             closed = true;
             store.releaseSnapshot();
+            onClose.run();
         }
     }
 

@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link StateStore} on a {@link FakeDisk}. It throws where a caller breaks the interface's contract. */
 public final class FakeStateStore implements StateStore {
+    private static final long CHECKPOINT_DELETION_DELAY_MS = 100;
+
+    private final Map<ByteString, FakeDisk.Checkpoint> unflushedCheckpoints = new LinkedHashMap<>();
     private final FakeDisk disk;
     private final FakeProcess process;
     private final FakeTableFiles tableFiles;
@@ -158,7 +163,35 @@ public final class FakeStateStore implements StateStore {
     @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
         openSnapshotCount++;
-        return new FakeSnapshot(this, range, image);
+        return new FakeSnapshot(this, range, image, () -> {});
+    }
+
+    /** It becomes durable with the next flush. */
+    @Override
+    public StoreSnapshot openCheckpoint(KeyRange range, ByteString label) {
+        if (uncommittedByteCount > 0) {
+            throw new IllegalStateException("a checkpoint follows " + uncommittedByteCount + " uncommitted bytes");
+        }
+        FakeDisk.Checkpoint checkpoint = new FakeDisk.Checkpoint(range, image);
+        unflushedCheckpoints.put(label, checkpoint);
+        return openCheckpointSnapshot(label, checkpoint);
+    }
+
+    @Override
+    public Map<ByteString, StoreSnapshot> recoverCheckpoints() {
+        Map<ByteString, StoreSnapshot> snapshots = new LinkedHashMap<>();
+        disk.getCheckpoints()
+                .forEach((label, checkpoint) -> snapshots.put(label, openCheckpointSnapshot(label, checkpoint)));
+        return snapshots;
+    }
+
+    private StoreSnapshot openCheckpointSnapshot(ByteString label, FakeDisk.Checkpoint checkpoint) {
+        openSnapshotCount++;
+        return new FakeSnapshot(this, checkpoint.range(), checkpoint.image(), () -> {
+            unflushedCheckpoints.remove(label);
+            process.schedule(
+                    CHECKPOINT_DELETION_DELAY_MS, () -> disk.getCheckpoints().remove(label));
+        });
     }
 
     @Override
@@ -175,9 +208,13 @@ public final class FakeStateStore implements StateStore {
         commit();
         long batchNumber = history.getLastBatchNumber();
         long lastIngestionSequence = ingestionSequence;
+        List<ByteString> labels = List.copyOf(unflushedCheckpoints.keySet());
         pendingFlushes.add(() -> {
             endIngestionsThrough(lastIngestionSequence);
             history.persistBatches(batchNumber);
+            labels.stream()
+                    .filter(unflushedCheckpoints::containsKey)
+                    .forEach(label -> disk.getCheckpoints().put(label, unflushedCheckpoints.remove(label)));
             onDurable.run();
         });
         disk.scheduleFlush(process, () -> pendingFlushes.remove().run());

@@ -1,5 +1,7 @@
 package io.shardfence.protocol.env;
 
+import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -13,6 +15,16 @@ public interface StateStore extends KeyValueStore {
 
     /** Commits, and makes all batches durable. Callbacks run in the order of the calls, and never within them. */
     void flush(Runnable onDurable);
+
+    /**
+     * Like {@link #openSnapshot}, directly after a {@link #commit}. Unless the store needs the space, {@link
+     * #recoverCheckpoints} returns the snapshot after each restart, from soon after this call until soon after it is closed.
+     * Its batches are durable if it does.
+     */
+    StoreSnapshot openCheckpoint(KeyRange range, ByteString label);
+
+    /** Returns the checkpoints of earlier processes by their labels. It is called once, and the caller closes them. */
+    Map<ByteString, StoreSnapshot> recoverCheckpoints();
 
     /** Returns the memory that the writes since the last commit take. */
     long getUncommittedByteCount();

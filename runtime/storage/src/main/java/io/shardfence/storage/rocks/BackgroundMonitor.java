@@ -93,7 +93,7 @@ final class BackgroundMonitor {
         ingestedByteCount.addAndGet(byteCount);
     }
 
-    /** While an ingestion waits for a compaction, that gets the rate that ingestions had. */
+    /** While an ingestion waits for a compaction, that gets twice the rate that ingestions had. */
     void setIngestionWaiting(boolean waiting) {
         if (ingestionWaiting != waiting) {
             ingestionWaiting = waiting;
@@ -231,7 +231,8 @@ final class BackgroundMonitor {
     }
 
     private void applyRate() {
-        long ingestionRate = ingestionWaiting ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, ingestedBytesPerSecond) : 0;
+        long ingestionRate =
+                ingestionWaiting ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond) : 0;
         long reclaimingRate = reclaimingCount.get() > 0 && !database.moves.isActive() ? RECLAIMING_BYTES_PER_SECOND : 0;
         database.rateLimiter.setBytesPerSecond(Math.max(baseBytesPerSecond, Math.max(ingestionRate, reclaimingRate)));
     }

@@ -71,9 +71,12 @@ final class GarbageCompactor {
             }
             remainingFileCount--;
             if (hasGarbage(table, expectsGarbage)) {
-                idlePassCount = 0;
-                expectsGarbage = true;
-                remainingFileCount = compactions.compactUnlessDeferred(extendRange(index)) ? FILES_AFTER_GARBAGE : 0;
+                KeyRange range = extendRange(index);
+                if (isWorthCompacting(range)) {
+                    idlePassCount = 0;
+                    expectsGarbage = true;
+                    remainingFileCount = compactions.compactUnlessDeferred(range) ? FILES_AFTER_GARBAGE : 0;
+                }
             }
         }
     }
@@ -109,6 +112,15 @@ final class GarbageCompactor {
         }
         return new KeyRange(
                 tables.get(first).range().start(), tables.get(last).range().end());
+    }
+
+    /** The compaction of even the smallest range rewrites about ten files above the last level. */
+    private boolean isWorthCompacting(KeyRange range) {
+        return monitor.isDiskNearlyFull()
+                || database.estimateTableBytes(range)
+                        >= Math.min(
+                                MIN_GARBAGE_SHARE * monitor.getUpperLevelBytes(),
+                                database.sizes.getTableFileBytes() / 2.0);
     }
 
     private boolean hasGarbageAt(int index, int level) throws RocksDBException, IOException {

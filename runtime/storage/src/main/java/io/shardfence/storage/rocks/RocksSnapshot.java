@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,27 +20,22 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads a {@link SnapshotView}. The writer thread opens that when it
- * reaches the snapshot's position among the writes, and calls wait for that in the background.
- */
+/** Reads pages and exports of a {@link RowSource} in the background. */
 final class RocksSnapshot implements StoreSnapshot {
     private final Context context;
     private final KeyRange range;
-    private final CompletableFuture<SnapshotView> view = new CompletableFuture<>();
+    private final RowSource source;
+    private final Runnable onClose;
     /** One for the owner and one for each pending call, because native code would crash on a released snapshot. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     private volatile boolean closed;
 
-    RocksSnapshot(Context context, KeyRange range) {
+    RocksSnapshot(Context context, KeyRange range, RowSource source, Runnable onClose) {
+        this.source = source;
+        this.onClose = onClose;
         this.context = context;
         this.range = range;
-    }
-
-    /** Runs on the writer thread. */
-    void openView() {
-        view.complete(context.writer().openView(RowCursor.excludeReservedKeys(range)));
     }
 
     @Override
@@ -131,25 +125,15 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     /** Returns the key that {@code visitor} refused, or null if it took all. */
-    private byte @Nullable [] visitRows(List<KeyRange> ranges, Supplier<ReadOptions> options, RowVisitor visitor)
+    private byte @Nullable [] visitRows(List<KeyRange> ranges, Supplier<ReadOptions> options, RowCursor.Visitor visitor)
             throws RocksDBException {
-        SnapshotView openedView = context.threads().awaitResult(view);
-        SnapshotView.SharedSnapshot base = openedView.acquireBase();
-        try {
-            for (KeyRange subrange : ranges) {
-                try (RowCursor cursor =
-                        openedView.openCursor(context.database().rocks, options.get(), subrange, base)) {
-                    for (byte[] key = cursor.advance(); key != null; key = cursor.advance()) {
-                        if (!visitor.visit(key, cursor)) {
-                            return key;
-                        }
-                    }
-                }
+        for (KeyRange subrange : ranges) {
+            byte[] refusedKey = source.visitRows(subrange, options.get(), visitor);
+            if (refusedKey != null) {
+                return refusedKey;
             }
-            return null;
-        } finally {
-            context.views().releaseSnapshot(base);
         }
+        return null;
     }
 
     private void submitCall(StoreThreads.Pool pool, Runnable onDamage, StoreThreads.Task call) {
@@ -159,6 +143,9 @@ final class RocksSnapshot implements StoreSnapshot {
                 if (!closed) {
                     context.errors().runReportingCorruption(call, onDamage);
                 }
+            } catch (RowSource.UnreadableException e) {
+                LoggerFactory.getLogger(RocksStateStore.class).warn("{}", e.getMessage());
+                onDamage.run();
             } finally {
                 releaseReference();
             }
@@ -167,7 +154,8 @@ final class RocksSnapshot implements StoreSnapshot {
 
     private void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
-            context.threads().writer.submit(() -> context.writer().closeView(view.join()));
+            source.close();
+            onClose.run();
         }
     }
 
@@ -193,8 +181,4 @@ final class RocksSnapshot implements StoreSnapshot {
             DiskTableFiles tableFiles) {}
 
     private record Export(TableExport result, @Nullable FileChannel channel) {}
-
-    private interface RowVisitor {
-        boolean visit(byte[] key, RowCursor cursor) throws RocksDBException;
-    }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.storage.rocks;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
@@ -9,6 +10,7 @@ import io.shardfence.storage.StorageException;
 import io.shardfence.storage.table.DiskTableFiles;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -42,6 +44,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final StoreWriter writer;
     private final PointReader reader;
     private final RocksSnapshot.Context snapshotContext;
+    private final Checkpoints checkpoints;
     private final Overlay overlay = new Overlay();
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
@@ -96,6 +99,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         snapshotContext = new RocksSnapshot.Context(database, threads, errors, views, writer, tableFiles);
         threads.writer.submit(() ->
                 writer.deletePreservedRows(PreservedRows.getRangeThrough(database.rocks.getLatestSequenceNumber())));
+        checkpoints = new Checkpoints(snapshotContext);
         startReclamation(reclaimIntervalMs);
         // A flush that RocksDB started by itself may fail too, and only the flusher repeats it.
         threads.writer.repeat(Reclaimer.ROUND_INTERVAL_MS, flusher::poll);
@@ -128,10 +132,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             return;
         }
         try (RowCursor cursor = openCursor(range)) {
-            byte[] key = cursor.advance();
-            while (key != null && visitor.visit(key, cursor.getValue())) {
-                key = cursor.advance();
-            }
+            cursor.visitRows((key, row) -> visitor.visit(key, row.getValue()));
         } catch (RocksDBException e) {
             throw createReadError("scan", e);
         }
@@ -180,9 +181,32 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
     @Override
     public StoreSnapshot openSnapshot(KeyRange range) {
-        RocksSnapshot snapshot = new RocksSnapshot(snapshotContext, range);
-        submitAfterWrites(snapshot::openView);
-        return snapshot;
+        return openLiveSnapshot(range, () -> {});
+    }
+
+    @Override
+    public StoreSnapshot openCheckpoint(KeyRange range, ByteString label) {
+        if (getUncommittedByteCount() > 0) {
+            throw new IllegalStateException("a checkpoint follows " + getUncommittedByteCount() + " uncommitted bytes");
+        }
+        Path directory = checkpoints.chooseDirectory();
+        threads.writer.submit(() -> {
+            // RocksDB would wait for ever for a flush that failed.
+            flusher.flushAndWait();
+            checkpoints.createCheckpoint(directory, range, label);
+        });
+        return openLiveSnapshot(range, () -> checkpoints.scheduleDeletion(directory));
+    }
+
+    @Override
+    public Map<ByteString, StoreSnapshot> recoverCheckpoints() {
+        return checkpoints.recoverCheckpoints();
+    }
+
+    private StoreSnapshot openLiveSnapshot(KeyRange range, Runnable onClose) {
+        LiveRowSource source = new LiveRowSource(snapshotContext);
+        submitAfterWrites(() -> source.openView(range));
+        return new RocksSnapshot(snapshotContext, range, source, onClose);
     }
 
     @Override
@@ -264,6 +288,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     public void close() {
         if (database.rocks.isOwningHandle()) {
             threads.close(() -> database.rocks.cancelAllBackgroundWork(false));
+            checkpoints.closeDatabases();
             views.releaseAllSnapshots();
             tableFiles.close();
             database.instance.close();
@@ -285,6 +310,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         long renewalIntervalMs = SnapshotRenewer.INTERVAL_MULTIPLIER * intervalMs;
         threads.renewer.repeatInBackground(
                 renewalIntervalMs, new SnapshotRenewer(snapshotContext, monitor, renewalIntervalMs)::runRound);
+        threads.checkpointer.repeat(
+                Checkpoints.INTERVAL_MULTIPLIER * intervalMs, () -> checkpoints.limitSpace(monitor.getUsage()));
         SmallFileMerger merger = new SmallFileMerger(database, compactions);
         threads.compactor.repeatInBackground(intervalMs, () -> {
             if (!errors.isDiskFull()) {

@@ -66,6 +66,15 @@ final class RowCursor implements AutoCloseable {
         }
     }
 
+    /** Returns the key that {@code visitor} refused, or null if it took all. */
+    byte @Nullable [] visitRows(Visitor visitor) throws RocksDBException {
+        byte[] key = advance();
+        while (key != null && visitor.visit(key, this)) {
+            key = advance();
+        }
+        return key;
+    }
+
     byte[] getValue() {
         return overlayValue != null ? overlayValue : iterator.value();
     }
@@ -119,6 +128,10 @@ final class RowCursor implements AutoCloseable {
             iterator.status();
         }
         return nextDatabaseKey;
+    }
+
+    interface Visitor {
+        boolean visit(byte[] key, RowCursor cursor) throws RocksDBException;
     }
 
     interface PointSource {

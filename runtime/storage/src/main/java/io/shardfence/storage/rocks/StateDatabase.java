@@ -62,6 +62,7 @@ final class StateDatabase {
     private static final long INITIAL_BYTES_PER_SECOND = 64 << 20;
     private static final long TRUNCATION_STEP_BYTES = 4 << 20;
     private static final double MAX_TRASH_RATIO = 1000;
+    private static final int CHECKPOINT_OPEN_FILE_COUNT = 64;
     private static final int MAX_SKIPPED_KEY_COUNT = 2_048;
     private static final ByteBuffer EMPTY_BUFFER = ByteBuffer.allocateDirect(0);
 
@@ -71,6 +72,7 @@ final class StateDatabase {
     final RateLimiter rateLimiter;
     final SstFileManager fileManager;
     final Options exportOptions;
+    final Options checkpointOptions;
     final WriteOptions writeOptions;
     final MoveActivity moves;
     final Level0Compactions level0Compactions;
@@ -99,6 +101,12 @@ final class StateDatabase {
             throw instance.createError("open", e);
         }
         exportOptions = createExportOptions();
+        // A checkpoint lacks the files of other ranges.
+        checkpointOptions = createExportOptions()
+                .setParanoidChecks(false)
+                .setSkipStatsUpdateOnDbOpen(true)
+                .setMaxOpenFiles(CHECKPOINT_OPEN_FILE_COUNT)
+                .setUseDirectReads(directIo);
         writeOptions = instance.registerResource(new WriteOptions()).setDisableWAL(true);
         configureCompaction(instance.getOptions());
         configureTables(instance.getOptions());

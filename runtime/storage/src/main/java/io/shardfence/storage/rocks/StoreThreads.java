@@ -36,6 +36,7 @@ final class StoreThreads {
     final Pool reclaimer = new Pool("reclaim", 1);
     final Pool compactor = new Pool("compact", 1);
     final Pool renewer = new Pool("renew", 1);
+    final Pool checkpointer = new Pool("checkpoint", 1);
     final Pool monitor = new Pool("monitor", 1);
 
     private final RocksInstance instance;
@@ -119,7 +120,8 @@ final class StoreThreads {
     /** Discards the queued tasks, runs {@code cancellation}, and waits for the running tasks. */
     void close(Runnable cancellation) {
         closed = true;
-        List<Pool> pools = List.of(writer, readers, pageReaders, exporters, reclaimer, compactor, renewer, monitor);
+        List<Pool> pools =
+                List.of(writer, readers, pageReaders, exporters, reclaimer, compactor, renewer, checkpointer, monitor);
         pools.forEach(pool -> pool.executor.shutdownNow());
         cancellation.run();
         try {

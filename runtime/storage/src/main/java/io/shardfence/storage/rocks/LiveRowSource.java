@@ -1,0 +1,39 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+
+/** Reads a {@link SnapshotView}. The writer thread opens that when it reaches its position among the writes, and reads wait for it. */
+final class LiveRowSource implements RowSource {
+    private final RocksSnapshot.Context context;
+    private final CompletableFuture<SnapshotView> view = new CompletableFuture<>();
+
+    LiveRowSource(RocksSnapshot.Context context) {
+        this.context = context;
+    }
+
+    /** Runs on the writer thread. */
+    void openView(KeyRange range) {
+        view.complete(context.writer().openView(RowCursor.excludeReservedKeys(range)));
+    }
+
+    @Override
+    public byte @Nullable [] visitRows(KeyRange range, ReadOptions options, RowCursor.Visitor visitor)
+            throws RocksDBException {
+        SnapshotView openedView = context.threads().awaitResult(view);
+        SnapshotView.SharedSnapshot base = openedView.acquireBase();
+        try (RowCursor cursor = openedView.openCursor(context.database().rocks, options, range, base)) {
+            return cursor.visitRows(visitor);
+        } finally {
+            context.views().releaseSnapshot(base);
+        }
+    }
+
+    @Override
+    public void close() {
+        context.threads().writer.submit(() -> context.writer().closeView(view.join()));
+    }
+}

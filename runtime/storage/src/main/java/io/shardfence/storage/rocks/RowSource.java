@@ -1,0 +1,24 @@
+package io.shardfence.storage.rocks;
+
+import io.shardfence.protocol.env.KeyRange;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+
+/** The unchanging rows that a {@link RocksSnapshot} reads, from any thread. */
+interface RowSource {
+    /** Returns the key that {@code visitor} refused, or null if it took all. It closes {@code options}. */
+    byte @Nullable [] visitRows(KeyRange range, ReadOptions options, RowCursor.Visitor visitor) throws RocksDBException;
+
+    /** Runs after the last read, and does not block. */
+    void close();
+
+    /** The rows cannot be read, for a reason that does not concern the store's database. */
+    final class UnreadableException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UnreadableException(String message) {
+            super(message);
+        }
+    }
+}
