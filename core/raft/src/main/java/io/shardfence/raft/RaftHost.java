@@ -184,6 +184,11 @@ public final class RaftHost {
         host.storeDamaged = true;
     }
 
+    /** Includes flushes, which are the only writes of a process without replicas. */
+    public boolean isDiskHung() {
+        return host.isDiskHung() || host.flusher.isHung();
+    }
+
     public SlowResource getSlowResource() {
         return host.slowness.getSlowResource();
     }

@@ -14,6 +14,9 @@ final class StateFlusher {
     private static final long BATCH_INTERVAL_MS = 200;
 
     private static final long FIRST_INTERVAL_MS = 1_500;
+    /** A healthy flush may wait for compaction. */
+    private static final long FLUSH_HANG_TIMEOUT_MS = 10_000;
+
     private static final long COALESCING_DELAY_MS = 750;
 
     private final HostContext host;
@@ -25,6 +28,7 @@ final class StateFlusher {
     private long appliedBytes;
     private long batchDueTimeMs;
     private long flushDueTimeMs;
+    private long flushStartTimeMs;
 
     StateFlusher(HostContext host) {
         this.host = host;
@@ -61,6 +65,10 @@ final class StateFlusher {
         flushDueTimeMs = Math.min(flushDueTimeMs, host.getNowMs() + COALESCING_DELAY_MS);
     }
 
+    boolean isHung() {
+        return running && host.getNowMs() - flushStartTimeMs >= FLUSH_HANG_TIMEOUT_MS;
+    }
+
     void onTick() {
         boolean uncommitted = host.stateStore.getUncommittedByteCount() > 0;
         if (host.getNowMs() >= flushDueTimeMs && (unflushed || uncommitted)) {
@@ -93,6 +101,7 @@ final class StateFlusher {
     private void startFlush() {
         commitBatch();
         running = true;
+        flushStartTimeMs = host.getNowMs();
         requested = false;
         unflushed = false;
         appliedBytes = 0;

@@ -46,6 +46,9 @@ import java.util.function.Consumer;
 public final class ServerNode implements Endpoint {
     private static final long TICK_INTERVAL_MS = 20;
     private static final long HEARTBEAT_INTERVAL_MS = 500;
+    /** Long enough for an acknowledgement to arrive through a relay. */
+    private static final long COORDINATOR_SILENCE_TIMEOUT_MS = 4_000;
+
     private static final byte[] TOPOLOGY_KEY = {'t'};
 
     private final ServerContext server;
@@ -57,6 +60,7 @@ public final class ServerNode implements Endpoint {
     private final ReplicaSizes replicaSizes;
     private Consumer<Topology> topologyListener = topology -> {};
     private int unsavedTopologyCount;
+    private long coordinatorHeartbeatTimeMs;
 
     /** {@code seed} has version 0 and supplies addresses until a coordinator sends the topology. */
     public ServerNode(
@@ -92,6 +96,7 @@ public final class ServerNode implements Endpoint {
     }
 
     public void start() {
+        coordinatorHeartbeatTimeMs = server.getNowMs();
         byte[] stored = raftHost.getNodeStore().get(TOPOLOGY_KEY);
         if (stored != null) {
             server.directory().setTopology(Protos.parse(Topology.parser(), stored));
@@ -301,6 +306,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onCoordinatorHeartbeat(CoordinatorHeartbeat heartbeat) {
+        coordinatorHeartbeatTimeMs = server.getNowMs();
         if (heartbeat.getFromLeader()) {
             server.copyScheduler().onCoordinatorContact();
         }
@@ -361,6 +367,10 @@ public final class ServerNode implements Endpoint {
                 .build();
     }
 
+    private boolean isStalled() {
+        return raftHost.isDiskHung() || server.getNowMs() - coordinatorHeartbeatTimeMs >= COORDINATOR_SILENCE_TIMEOUT_MS;
+    }
+
     private void sendHeartbeats() {
         transferControl.reportOpenMoves(getShardViews());
         List<String> savedFiles = server.savedRows().listFiles();
@@ -381,6 +391,7 @@ public final class ServerNode implements Endpoint {
                                 .map(RebuildStatus::getGroup)
                                 .toList())
                         .setStoreDamaged(raftHost.isStoreDamaged())
+                        .setStalled(isStalled())
                         .setSlowResource(raftHost.getSlowResource())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))

@@ -284,41 +284,17 @@ final class LivenessPhase {
         Topology topology = cluster.getTopology();
         List<ShardInfo> unsettledShards = topology.getShardsList().stream()
                 .filter(shard -> Topologies.isChangingReplicas(shard)
-                        || !listUsableServers(topology).containsAll(shard.getTargetReplicasList()))
+                        || !Quiescence.listUsableServers(topology, faultyNodes).containsAll(shard.getTargetReplicasList()))
                 .toList();
         boolean isBlocked = !faultyNodes.isEmpty()
                 && !unsettledShards.isEmpty()
-                && unsettledShards.stream().allMatch(shard -> needsFaultyNode(topology, shard))
+                && unsettledShards.stream().allMatch(shard -> Quiescence.lacksSuccessor(topology, shard, faultyNodes))
                 && status.getPendingReplicaWorkCount() > 0
                 && status.getPendingChunkWorkCount() == 0
                 && status.getUnavailableShardCount() == 0
                 && !status.hasBalancerForecast();
         wasBlockedByFaultyNode |= isBlocked;
         return isBlocked;
-    }
-
-    /** A lost or leaving replica may have no usable successor, or wait behind the unfinished moves to a faulty server. */
-    private boolean needsFaultyNode(Topology topology, ShardInfo shard) {
-        if (Topologies.isChangingReplicas(shard)) {
-            return hasFaultyTarget(shard);
-        }
-        return shard.getTargetReplicasList().containsAll(listUsableServers(topology))
-                || topology.getShardsList().stream()
-                        .filter(Topologies::isChangingReplicas)
-                        .anyMatch(this::hasFaultyTarget);
-    }
-
-    private boolean hasFaultyTarget(ShardInfo shard) {
-        return !Collections.disjoint(shard.getTargetReplicasList(), faultyNodes);
-    }
-
-    private List<Integer> listUsableServers(Topology topology) {
-        return topology.getNodesList().stream()
-                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER
-                        && !node.getLeaving()
-                        && !faultyNodes.contains(node.getId()))
-                .map(NodeInfo::getId)
-                .toList();
     }
 
     private void takeSnapshots() {

@@ -1,5 +1,7 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
@@ -40,10 +42,26 @@ public final class Quiescence {
                         .findFirst());
     }
 
+    /** Returns whether every usable server is a target of {@code shard} already, and any change of it awaits a faulty one. */
+    static boolean lacksSuccessor(Topology topology, ShardInfo shard, List<Integer> faultyNodes) {
+        List<Integer> targets = shard.getTargetReplicasList();
+        return targets.containsAll(listUsableServers(topology, faultyNodes))
+                && (!Topologies.isChangingReplicas(shard) || !Collections.disjoint(targets, faultyNodes));
+    }
+
+    static List<Integer> listUsableServers(Topology topology, List<Integer> faultyNodes) {
+        return topology.getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER
+                        && !node.getLeaving()
+                        && !faultyNodes.contains(node.getId()))
+                .map(NodeInfo::getId)
+                .toList();
+    }
+
     private Optional<String> findReplicaChange() {
         return topology.getShardsList().stream()
                 .filter(shard -> Topologies.isChangingReplicas(shard)
-                        && Collections.disjoint(shard.getTargetReplicasList(), faultyNodes))
+                        && !lacksSuccessor(topology, shard, faultyNodes))
                 .map(shard -> "a shard is still changing its replicas: " + Timeline.formatMessage(shard))
                 .findFirst();
     }

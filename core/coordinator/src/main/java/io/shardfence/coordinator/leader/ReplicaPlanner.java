@@ -59,8 +59,6 @@ final class ReplicaPlanner {
     /** The servers that a repair is replacing. One that has returned seems empty, but will get its replicas back. */
     private final Set<Integer> replacedServers = new LinkedHashSet<>();
 
-    /** The servers whose heartbeats arrive, but that hear neither a coordinator nor the leader of one of their new replicas. */
-    private final Set<Integer> unreachableServers = new LinkedHashSet<>();
 
     private final List<Integer> plannedServers = new ArrayList<>();
     private final Set<String> blockers = new LinkedHashSet<>();
@@ -86,15 +84,6 @@ final class ReplicaPlanner {
         topology.getShardsList().stream()
                 .filter(shard -> Topologies.isChangingReplicas(shard) && !shard.getRebalancing())
                 .forEach(shard -> replacedServers.addAll(Topologies.listReplacedReplicas(shard)));
-        topology.getShardsList().stream()
-                .filter(Topologies::isChangingReplicas)
-                .flatMap(context::listNewMembers)
-                .filter(member -> member.getState() == ReplicaState.REPLICA_STATE_UNREACHABLE
-                        && context.liveness()
-                                        .getRecentHeartbeat(member.getNode())
-                                        .getLinkedCoordinatorsCount()
-                                == 0)
-                .forEach(member -> unreachableServers.add(member.getNode()));
     }
 
     /**
@@ -273,7 +262,6 @@ final class ReplicaPlanner {
     private List<Integer> listSuccessors(List<Integer> replicas, int source, boolean keepsSpread) {
         List<Integer> successors = new ArrayList<>(candidates.servers());
         successors.removeAll(replicas);
-        successors.removeAll(unreachableServers);
 
         successors.removeIf(server -> keepsSpread
                 && getSharingCost(replicas, source, server) > getSharingCost(replicas, source, source)

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The servers by what placement may do with them. A server that has only just fallen silent is in no set.
+ * The servers by what placement may do with them. A server that has only just fallen silent or stalled is in no set.
  *
  * @param available may receive replicas and leadership
- * @param lost are silent or have a damaged store, and their replicas are rebuilt even under a hold
+ * @param lost are silent, stalled or have a damaged store, and their replicas are rebuilt even under a hold
  * @param leaving still run, and no hold or pause bars their removal
  * @param inMaintenance keep their replicas, but lead no shard
  */
@@ -63,7 +63,7 @@ record ServerStates(Set<Integer> available, Set<Integer> lost, Set<Integer> leav
             }
         } else if (isInMaintenance(context, node)) {
             inMaintenance.add(id);
-        } else if (context.liveness().isAlive(id)) {
+        } else if (context.liveness().isWorking(id)) {
             available.add(id);
         }
     }

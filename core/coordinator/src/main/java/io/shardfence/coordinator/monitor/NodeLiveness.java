@@ -61,7 +61,7 @@ public final class NodeLiveness {
         if (entry != null) {
             entry.heartbeat = heartbeat;
             entry.receivedMs = scheduler.getNowMs();
-            entry.silentMs = 0;
+            entry.silentMs = heartbeat.getStalled() ? entry.silentMs : 0;
             entry.disconnected = false;
             heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
         }
@@ -75,14 +75,14 @@ public final class NodeLiveness {
     }
 
     /**
-     * Runs once per heartbeat interval. Silence counts only while this process runs and hears some server, so that its
+     * Runs once per heartbeat interval. Silence counts only while this process runs and hears some working server, so that its
      * own pause or isolation never makes servers look dead.
      */
     public void countSilence() {
         if (entries.values().stream()
-                .anyMatch(entry -> entry.node.getRole() == NodeRole.NODE_ROLE_SERVER && isAlive(entry))) {
+                .anyMatch(entry -> entry.node.getRole() == NodeRole.NODE_ROLE_SERVER && isWorking(entry))) {
             entries.values().stream()
-                    .filter(entry -> !isAlive(entry))
+                    .filter(entry -> !isWorking(entry))
                     .forEach(entry -> entry.silentMs += HEARTBEAT_INTERVAL_MS);
         }
     }
@@ -90,6 +90,12 @@ public final class NodeLiveness {
     public boolean isAlive(int node) {
         Entry entry = entries.get(node);
         return entry != null && isAlive(entry);
+    }
+
+    /** Returns whether {@code node} is alive, and reports neither a hung disk nor a lack of input. */
+    public boolean isWorking(int node) {
+        Entry entry = entries.get(node);
+        return entry != null && isWorking(entry);
     }
 
     /** Returns an empty heartbeat unless {@code node} is alive. */
@@ -106,6 +112,7 @@ public final class NodeLiveness {
         return entry == null || entry.heartbeat == null ? DiskReport.getDefaultInstance() : entry.heartbeat.getDisk();
     }
 
+    /** Returns for how long {@link #isWorking} has been false. */
     public long getSilentMs(int node) {
         Entry entry = entries.get(node);
         return entry == null ? 0 : entry.silentMs;
@@ -158,6 +165,10 @@ public final class NodeLiveness {
 
     private boolean isAlive(Entry entry) {
         return entry.heartbeat != null && !isExpired(entry.receivedMs);
+    }
+
+    private boolean isWorking(Entry entry) {
+        return isAlive(entry) && !Objects.requireNonNull(entry.heartbeat).getStalled();
     }
 
     private boolean isExpired(long receivedMs) {

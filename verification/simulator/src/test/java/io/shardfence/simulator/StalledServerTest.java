@@ -1,0 +1,88 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_TOO_LATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.shardfence.checker.OperationType;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.Draws;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.simulator.fault.NodeFaults;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A server that still sends heartbeats, but can act on nothing. */
+class StalledServerTest {
+    private static final int KEY_COUNT = 100;
+    private static final long FAULT_DURATION_MS = 100 * Simulation.PROGRESS_TIMEOUT_MS;
+
+    private final Simulation simulation =
+            new Simulation(1, ClusterShape.createStopped(5, 10, 20, 10, 8), RuleSet.PRODUCTION, KEY_COUNT);
+    private final SimulatedCluster cluster = simulation.getCluster();
+
+    private enum Fault {
+        DISK_HANG,
+        INPUT_LOSS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replicasAreRebuiltElsewhereAfterTheRepairTimeout(Fault fault) {
+        SimulatedNode server = beginFault(fault, 30_000);
+
+        simulation.getScheduler().runFor(20_000);
+        assertThat(cluster.getTopology().getShardsList()).allMatch(shard -> shard.getReplicasCount() == 3);
+        assertThat(hasReplica(server)).isTrue();
+
+        simulation.waitUntil("the server has no replica", () -> !hasReplica(server));
+        simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, List.of(server.getId())));
+        simulation.checkHistory();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void removalOfAnotherServerEndsBeforeTheRepairTimeout(Fault fault) {
+        SimulatedNode stalled = beginFault(fault, FAULT_DURATION_MS);
+        SimulatedNode leaving = cluster.getNode(cluster.getTopology().getShards(0).getReplicas(1));
+        simulation.getScheduler().runFor(5_000);
+
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(
+                Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove(leaving.getInfo().getName())),
+                OUTCOME_STATUS_OK);
+
+        simulation.waitUntil("the leaving server has no replica", () -> !hasReplica(leaving));
+        assertThat(hasReplica(stalled)).isTrue();
+    }
+
+    private SimulatedNode beginFault(Fault fault, long repairTimeoutMs) {
+        simulation.startCluster();
+        simulation.requireOutcome(
+                Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(repairTimeoutMs)),
+                OUTCOME_STATUS_OK);
+        SimulatedNode server = cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
+        if (fault == Fault.DISK_HANG) {
+            NodeFaults.stallDisk(server, FAULT_DURATION_MS);
+        } else {
+            cluster.getNetwork().addFilter((sender, receiver, lane, message) -> receiver != server.getId());
+        }
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        return server;
+    }
+
+    private boolean hasReplica(SimulatedNode server) {
+        return cluster.getTopology().getShardsList().stream()
+                .anyMatch(shard -> shard.getReplicasList().contains(server.getId()));
+    }
+}
