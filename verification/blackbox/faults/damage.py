@@ -50,18 +50,9 @@ def damage_rebuild(injector: Injector, node: Node) -> None:
 
 
 def damage_stored_files(injector: Injector, node: Node) -> None:
-    """Lets a scrub find the damage. If `status` then asks for a new disk, the server gets one."""
+    """Lets a scrub find the damage, which the cluster must repair without an operator."""
     session = injector.session
-
-    def finish_scrub() -> bool:
-        problems = session.run_query("/v1/status")["scrub"]["problems"]
-        if any(node.name in problem and "data directory" in problem for problem in problems):
-            print(f"replacing the disk of {node.name}: {problems[0]}", flush=True)
-            replace_dead_disk(injector, node)
-            injector.wait_until(f"the rebuild of {node.name}", injector.is_healthy)
-        return try_finished_scrub(session) is not None
-
     with injector.record_fault("flipped bits in the stored files of a server", [node]):
         damage_files(injector, [("stored", node)], STORED_FLIP_S)
         begin_scrub(session)
-        injector.wait_until("the end of the scrub", finish_scrub)
+        injector.wait_until("the end of the scrub", lambda: try_finished_scrub(session) is not None)

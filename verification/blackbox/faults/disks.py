@@ -83,7 +83,7 @@ def wait_for_segment_reuse(injector: Injector) -> None:
 
 
 def corrupt_log(injector: Injector) -> None:
-    """Flips one bit in each finished log segment. The node must refuse to start, and then recover from an empty disk."""
+    """Flips one bit in each finished log segment. The node must report that, use none of its log, and recover by itself."""
     cluster, node = injector.cluster, injector.choose_node("server")
     injector.wait_until(f"three log segments on {node.name}", lambda: len(list_segments(node)) >= 3)
     with injector.record_fault("corrupt log of a server", [node]):
@@ -92,12 +92,17 @@ def corrupt_log(injector: Injector) -> None:
             content = bytearray(path.read_bytes())
             content[injector.random.randrange(len(content) // 2)] ^= 1
             path.write_bytes(content)
-        result = cluster.cli.run_command("server", "--node", node.name, "--cluster", cluster.file.path)
-        injector.session.record.add_expectation(
-            "corruption", f"exit code and message: {result}", [result.exit_code, "corrupt" in result.stderr], [1, True]
-        )
-        shutil.rmtree(node.data_directory)
+        old_segments = list_segments(node)
+        log_path = cluster.directory / f"{node.name}.log"
+        log_length = len(log_path.read_text())
         cluster.start_node(node)
+        injector.wait_until(f"{node.name} to listen", lambda: injector.session.api.send_request(node, "/v1/node")[0])
+        injector.session.record.add_expectation(
+            "corruption",
+            "message, and old segments in use",
+            ["corrupt" in log_path.read_text()[log_length:], sum(path.exists() for path in old_segments)],
+            [True, 0],
+        )
 
 
 def mount_tmpfs(directory: Path, cleanup: ExitStack) -> None:

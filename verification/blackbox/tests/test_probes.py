@@ -71,10 +71,20 @@ class ProbesTest(unittest.TestCase):
             self.assert_verdict("interruption", is_broken)
 
     def test_reports_node_that_ignores_corrupt_log(self) -> None:
-        for result, is_broken in [(CliResult(1, None, "is corrupt"), False), (CliResult(0, None, ""), True)]:
-            self.injector.cluster.cli.run_command.return_value = result
-            with patch("shutil.rmtree"):
-                disks.corrupt_log(self.injector)
+        self.injector.cluster.directory = self.directory
+        log_path, segment = self.directory / "server-1.log", self.directory / "log" / "00000001-00.log"
+        segment.parent.mkdir()
+        for message, keeps_log, is_broken in [("corrupt", False, False), ("", False, True), ("corrupt", True, True)]:
+
+            def start_node(_: Node) -> None:
+                log_path.write_text(message)
+                if not keeps_log:
+                    segment.unlink()
+
+            log_path.write_text("")
+            segment.touch()
+            self.injector.cluster.start_node.side_effect = start_node
+            disks.corrupt_log(self.injector)
             self.assert_verdict("corruption", is_broken)
 
     def test_reports_refused_write_after_handover(self) -> None:

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
-import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.CliResult;
+import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.fixture.Tools;
 import io.shardfence.config.NodeEntry;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
 @Timeout(300)
@@ -47,6 +50,21 @@ class ProcessEnvironmentTest {
         CliResult result = restartServer("export SHARDFENCE_NODE_OPTS=-Dio.netty.native.workdir=/proc");
 
         assertThat(result.err()).contains("exited with code 2", "cannot load the epoll library");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void migrationWithoutDirectIoLeavesTheDirectoryToTheOldRelease(int formatVersion) throws Exception {
+        cluster.killNode("server-1");
+        Path identityFile = cluster.getDirectory().resolve("data/server-1/identity.properties");
+        String identity =
+                Files.readString(identityFile).replaceFirst("format_version=.*", "format_version=" + formatVersion);
+        Files.writeString(identityFile, identity);
+        FaultyDisk disk = new FaultyDisk(cluster);
+        disk.refuseDirectIo();
+
+        assertThat(disk.startNodes().err()).contains("is unchanged at format_version " + formatVersion, "direct I/O");
+        assertThat(identityFile).hasContent(identity);
     }
 
     @Test
@@ -101,17 +119,8 @@ class ProcessEnvironmentTest {
         }
     }
 
-    /** Starts the server from a shell that has run {@code setupScript}. */
     private CliResult restartServer(String setupScript) throws Exception {
         cluster.killNode("server-1");
-        Path executable = Cli.writeExecutable(cluster.getDirectory().resolve("bin"));
-        ProcessBuilder builder = new ProcessBuilder(
-                        "bash", "-ec", setupScript + "; exec \"$0\" local up --dir .", executable.toString())
-                .directory(cluster.getDirectory().toFile())
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-        builder.environment().put("SHARDFENCE_NODE_OPTS", "-Dshardfence.resp.timeoutMs=60000");
-        Process process = builder.start();
-        String errors = new String(process.getErrorStream().readAllBytes(), UTF_8);
-        return new CliResult(process.waitFor(), "", errors);
+        return cluster.startNodesFromShell(setupScript);
     }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.httpapi.Json;
@@ -14,17 +16,13 @@ import io.shardfence.raft.RaftHost;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +32,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Flips bytes in the table files of running servers. */
 class DamagedFileTest {
     private static final int ROW_COUNT = 2_000;
-    private static final int RANDOM_BYTES_PER_ROW = 3_000;
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(layout ->
@@ -56,17 +53,62 @@ class DamagedFileTest {
                         !name.equals(cluster.getAdmin().getShards().getShards(1).getLeader()))
                 .findFirst()
                 .orElseThrow();
-        runScrub();
+        cluster.runScrub();
         cluster.killNode(follower);
         Path scrubbedFile = damageIngestedFile(follower, 50);
         cluster.getLocalCluster().startNode(follower);
-        runScrub();
+        cluster.runScrub();
         waitUntilRepaired(follower, scrubbedFile);
 
-        runScrub();
+        cluster.runScrub();
         assertThat(Stream.of(leader, follower)).allMatch(this::hasFoundDamageOnce);
         assertThat(cluster.runCli("scrub", "status").expectExitCode(0).out()).contains("the oldest pass was");
         assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+    }
+
+    @Test
+    void blockThatReturnsEioCostsOneReplicaARebuild() throws Exception {
+        Map<String, String> rows = writeRowsToTableFiles();
+        FaultyDisk disk = new FaultyDisk(cluster);
+        String leader = restartLeaderOn(disk);
+        Path file = Collections.min(listIngestedFiles(leader));
+
+        disk.addBadBlock(file, Files.size(file) / 2);
+
+        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+        waitUntilRepaired(leader, file);
+        assertThat(cluster.readLog(leader)).contains("While pread");
+    }
+
+    @Test
+    void leaderWhoseReadsHangHandsOverAndFailsTheHealthCheck() throws Exception {
+        Map<String, String> rows = writeRowsToTableFiles();
+        FaultyDisk disk = new FaultyDisk(cluster);
+        restartLeaderOn(disk);
+
+        disk.hangReads();
+
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            assertThat(client.get("key7".getBytes(ISO_8859_1)).join())
+                    .contains(rows.get("key7").getBytes(ISO_8859_1));
+        }
+        assertThat(cluster.getAdmin().checkHealth().getOk()).isFalse();
+    }
+
+    /** Returns the preferred leader of shard 1, once it leads again. */
+    private String restartLeaderOn(FaultyDisk disk) throws Exception {
+        String leader = cluster.getAdmin().getShards().getShards(1).getReplicas(0);
+        cluster.killNode(leader);
+        disk.startNodes().expectExitCode(0);
+        TestCluster.waitUntil(
+                leader + " leads again",
+                () -> cluster.getAdmin().checkHealth().getOk()
+                        && cluster.getAdmin()
+                                .getShards()
+                                .getShards(1)
+                                .getLeader()
+                                .equals(leader));
+        return leader;
     }
 
     @Test
@@ -113,7 +155,7 @@ class DamagedFileTest {
         deleteRowSilently(servers.get(1), "key7");
         deleteRowSilently(servers.get(2), "key7");
 
-        runScrub();
+        cluster.runScrub();
 
         TestCluster.waitUntil(
                 "every replica has saved its rows",
@@ -161,7 +203,7 @@ class DamagedFileTest {
     }
 
     private Map<String, String> writeRowsToTableFiles() {
-        Map<String, String> rows = createIncompressibleRows();
+        Map<String, String> rows = TestRows.createIncompressibleRows(ROW_COUNT);
         TestRows.writeRows(cluster, rows);
         // A reshard puts the rows into table files of their own, and leaves no block in a cache.
         cluster.runCli("reshard", "--id", "job", "--range", "0%..100%", "--to", "1")
@@ -170,24 +212,6 @@ class DamagedFileTest {
         TestCluster.waitUntil(
                 "the reshard ends", () -> cluster.getAdmin().getStatus().getActiveJobsCount() == 0);
         return rows;
-    }
-
-    private static Map<String, String> createIncompressibleRows() {
-        Random random = new Random(1);
-        Map<String, String> rows = new TreeMap<>();
-        byte[] bytes = new byte[RANDOM_BYTES_PER_ROW];
-        for (int index = 0; index < ROW_COUNT; index++) {
-            random.nextBytes(bytes);
-            rows.put("key" + index, Base64.getEncoder().encodeToString(bytes));
-        }
-        return rows;
-    }
-
-    private void runScrub() {
-        cluster.runCli("scrub", "start").expectExitCode(0);
-        TestCluster.waitUntil(
-                "the scrub ends",
-                () -> cluster.getAdmin().getStatus().getScrub().getPendingShardCount() == 0);
     }
 
     private void waitUntilRepaired(String node, Path damagedFile) {
@@ -205,12 +229,7 @@ class DamagedFileTest {
         TestCluster.waitUntil(
                 "a file is ingested", () -> !listIngestedFiles(node).isEmpty());
         Path path = Collections.min(listIngestedFiles(node));
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(file.length() * offsetPercent / 100);
-            int value = file.read();
-            file.seek(file.length() * offsetPercent / 100);
-            file.write(~value);
-        }
+        FaultyDisk.flipByte(path, Files.size(path) * offsetPercent / 100);
         return path;
     }
 

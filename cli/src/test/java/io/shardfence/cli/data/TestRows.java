@@ -8,9 +8,11 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.wire.RowCursor;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,6 +59,17 @@ final class TestRows {
                 }
                 cursor = page.next();
             }
+        }
+        return rows;
+    }
+
+    static Map<String, String> createIncompressibleRows(int rowCount) {
+        Random random = new Random(1);
+        Map<String, String> rows = new TreeMap<>();
+        byte[] bytes = new byte[3_000];
+        for (int index = 0; index < rowCount; index++) {
+            random.nextBytes(bytes);
+            rows.put("key" + index, Base64.getEncoder().encodeToString(bytes));
         }
         return rows;
     }

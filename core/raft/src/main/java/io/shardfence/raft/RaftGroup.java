@@ -36,6 +36,7 @@ final class RaftGroup implements Replica {
     final Revocation revocation;
     final SnapshotSender snapshotSender;
     final SnapshotReceiver snapshotReceiver;
+    final IntactCopies intactCopies;
     final MessageDispatcher dispatcher;
 
     private final HostContext host;
@@ -58,6 +59,7 @@ final class RaftGroup implements Replica {
         revocation = new Revocation(this, host);
         snapshotSender = new SnapshotSender(this, host);
         snapshotReceiver = new SnapshotReceiver(this, host, checkpoint.getRebuild());
+        intactCopies = new IntactCopies(this, host);
         dispatcher = new MessageDispatcher(this, host);
     }
 

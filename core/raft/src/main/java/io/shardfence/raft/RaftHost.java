@@ -182,6 +182,24 @@ public final class RaftHost {
     /** Notes damage that no rebuild removes, so that no replica discards its state for one. */
     public void markStoreDamaged() {
         host.storeDamaged = true;
+        copyGroups().forEach(group -> group.snapshotReceiver.cancelRequest());
+    }
+
+    /** Lets rebuilds begin, once the damaged files are outside the store and deleted. */
+    public void clearStoreDamage() {
+        host.storeDamaged = false;
+        copyGroups().forEach(group -> group.intactCopies.clearOffers());
+    }
+
+    /** Returns whether this replica of {@code group} is whole, or a live peer has shown since {@link #markStoreDamaged} that its own is. */
+    public boolean hasIntactCopy(int group) {
+        return hasGroup(group) && host.groups.get(group).intactCopies.hasAnyCopy();
+    }
+
+    /** Stops this replica, and returns whether every other voter has shown that, so that it may restart with an empty disk. */
+    public boolean prepareToDiscard(int group) {
+        host.groups.get(group).requestRebuild();
+        return host.groups.get(group).intactCopies.hasCopyOnEveryPeer();
     }
 
     /** Includes flushes, which are the only writes of a process without replicas. */

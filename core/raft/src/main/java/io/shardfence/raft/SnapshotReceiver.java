@@ -108,6 +108,13 @@ final class SnapshotReceiver {
         }
     }
 
+    /** A source may have admitted the request under weaker conditions than those that hold now. */
+    void cancelRequest() {
+        if (phase == Phase.REQUESTING) {
+            abandonTransfer();
+        }
+    }
+
     void onLogMatch() {
         missingIndex = 0;
     }
@@ -206,14 +213,15 @@ final class SnapshotReceiver {
 
     /** Asks the members in turn. The leader is first, because its state is the latest. */
     private void requestSnapshot() {
-        if (!needsSnapshot() || host.storeDamaged || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
+        if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
             return;
         }
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
         nodes.addAll(group.getMembers());
         nodes.addAll(group.state.contacts);
         // In a larger group two replicas could find two sources, and discard their unusable states together.
-        boolean needsLeader = group.applier.hasState()
+        boolean needsLeader = !host.storeDamaged
+                && group.applier.hasState()
                 && !isBehindLog()
                 && group.getVoters().size() > 3
                 && group.getLeader() != host.nodeId;
@@ -221,6 +229,7 @@ final class SnapshotReceiver {
                 .limit(needsLeader ? 1 : nodes.size())
                 .distinct()
                 .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
+                .filter(node -> !group.intactCopies.hasOffered(node))
                 .toList();
         if (!sources.isEmpty()) {
             phase = Phase.REQUESTING;
@@ -255,7 +264,8 @@ final class SnapshotReceiver {
                             .setTransferId(record.getTransferId())
                             .setOpen(RaftSnapshotOpen.newBuilder()
                                     .setRequiredIndex(getRequiredIndex())
-                                    .setRequiresVerifiedSource(group.applier.isDamaged())
+                                    .setRequiresVerifiedSource(group.applier.isDamaged() || host.storeDamaged)
+                                    .setRequiresRecoveredSource(host.storeDamaged)
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
     }
@@ -263,6 +273,11 @@ final class SnapshotReceiver {
     private void onOffer(RaftSnapshotReply offer) {
         long index = offer.getState().getIndex();
         if (!needsSnapshot() || index < getRequiredIndex() || offer.getRowByteCount() > getMaxRowByteCount()) {
+            abandonTransfer();
+            return;
+        }
+        if (host.storeDamaged) {
+            group.intactCopies.recordOffer(record.getSource());
             abandonTransfer();
             return;
         }

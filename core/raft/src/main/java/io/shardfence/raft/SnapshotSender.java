@@ -93,6 +93,7 @@ final class SnapshotSender {
             earlier.sendReply();
         }
         return group.applier.hasUsableState()
+                && (!open.getRequiresRecoveredSource() || group.recovery.hasAppliedRecoveredLog())
                 && (!open.getRequiresVerifiedSource() || requestVerification())
                 && group.applier.getAppliedIndex() >= open.getRequiredIndex()
                 && group.applier.getRowByteCount() <= open.getMaxRowByteCount()

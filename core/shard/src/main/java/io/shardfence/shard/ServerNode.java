@@ -368,7 +368,8 @@ public final class ServerNode implements Endpoint {
     }
 
     private boolean isStalled() {
-        return raftHost.isDiskHung() || server.getNowMs() - coordinatorHeartbeatTimeMs >= COORDINATOR_SILENCE_TIMEOUT_MS;
+        return raftHost.isDiskHung()
+                || server.getNowMs() - coordinatorHeartbeatTimeMs >= COORDINATOR_SILENCE_TIMEOUT_MS;
     }
 
     private void sendHeartbeats() {

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** File operations whose result survives a power loss. */
 public final class DurableFiles {
@@ -67,6 +69,17 @@ public final class DurableFiles {
                 ancestor = ancestor.getParent()) {
             if (Files.isReadable(ancestor)) {
                 syncDirectory(ancestor);
+            }
+        }
+    }
+
+    /** Deletes {@code directory} with its contents, if it exists. A power loss may bring any of them back. */
+    public static void deleteDirectory(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
             }
         }
     }

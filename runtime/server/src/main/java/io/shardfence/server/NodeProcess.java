@@ -6,12 +6,15 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.coordinator.state.CoordinatorRules;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.HttpServer;
@@ -31,6 +34,8 @@ import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -45,12 +50,18 @@ public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final int FAILURE_EXIT_CODE = 1;
 
+    /** A smaller group cannot recover a replica from an empty disk. */
+    private static final int MIN_RECOVERABLE_GROUP_SIZE = 3;
+
     private final ClusterFile file;
     private final NodeEntry node;
     private final boolean bootstrap;
     private final Runnable onFormed;
     private final Function<Executor, BackupWorkers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
+
+    private volatile @Nullable StoreReplacement storeReplacement;
+    private volatile boolean listening;
 
     private NodeProcess(
             ClusterFile file,
@@ -114,6 +125,7 @@ public final class NodeProcess {
 
     /** Returns a future that never completes. The stores recover while the network classes load. */
     private CompletableFuture<Void> start(DataDirectory directory, @Nullable ListenerSecurity security) {
+        storeReplacement = new StoreReplacement(directory.getReplacedStores());
         Executor logicExecutor = task -> runtimeFuture.join().execute(task);
         Executor newThread = task -> new Thread(task, "shardfence-recovery").start();
         var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
@@ -123,6 +135,7 @@ public final class NodeProcess {
 
         NodeContext context = runtime.callOnEventLoop(
                 () -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
+        listening = true;
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -152,6 +165,7 @@ public final class NodeProcess {
             @Nullable ListenerSecurity security) {
         Environment env = runtime.getEnvironment();
         ClusterSpec spec = file.toSpec();
+        StoreReplacement replacement = Objects.requireNonNull(storeReplacement);
         ClusterClient client = new ClusterClient(env, spec.getTopology());
         runtime.addEndpoint(client);
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -166,12 +180,20 @@ public final class NodeProcess {
             server.setBackupWorkers(workersFactory.apply(runtime));
 
             runtime.addEndpoint(server);
+            replacement.startChecks(
+                    server.getRaftHost(), () -> findAssignedShards(server.getTopology()), env.scheduler(), runtime);
             server.start();
             return new NodeContext(
                     file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, security);
         }
         CoordinatorNode coordinator = new CoordinatorNode(
-                env, logStore, stateStore, spec, bootstrap, CoordinatorRules.DEFAULT, RaftOptions.DEFAULT);
+                env,
+                logStore,
+                stateStore,
+                spec,
+                bootstrap && !replacement.hasKeptStores(),
+                CoordinatorRules.DEFAULT,
+                RaftOptions.DEFAULT);
         CompletableFuture<Void> formed = new CompletableFuture<>();
         var unused = formed.thenRunAsync(onFormed);
         coordinator.setTopologyListener(topology -> {
@@ -179,6 +201,8 @@ public final class NodeProcess {
             formed.complete(null);
         });
         runtime.addEndpoint(coordinator);
+        replacement.startChecks(
+                coordinator.getRaftHost(), () -> Optional.of(List.of(Groups.COORDINATOR)), env.scheduler(), runtime);
         coordinator.start();
         return new NodeContext(
                 file,
@@ -190,6 +214,15 @@ public final class NodeProcess {
                 coordinator,
                 coordinator::getTopology,
                 security);
+    }
+
+    private Optional<List<Integer>> findAssignedShards(Topology topology) {
+        return Optional.of(topology)
+                .filter(known -> known.getVersion() > 0)
+                .map(known -> known.getShardsList().stream()
+                        .filter(shard -> shard.getReplicasList().contains(node.id()))
+                        .map(ShardInfo::getId)
+                        .toList());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the listening socket to close.
@@ -219,6 +252,10 @@ public final class NodeProcess {
     /** Halts without shutdown hooks: state that violates an invariant must not be handed over or saved. */
     private synchronized void haltOnFailure(Throwable failure) {
         try {
+            StoreReplacement replacement = storeReplacement;
+            if (replacement != null && needsEmptyStores(failure) && canRecoverFromPeers()) {
+                replacement.replaceUnusableStores(failure);
+            }
             if (failure instanceof StorageException
                     || failure instanceof DamagedKeysException
                     || failure instanceof UncheckedIOException) {
@@ -229,6 +266,25 @@ public final class NodeProcess {
         } finally {
             haltProcess(FAILURE_EXIT_CODE);
         }
+    }
+
+    /** Damaged keys that a running server meets belong to one replica, which a plain restart rebuilds. */
+    private boolean needsEmptyStores(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof StorageException e
+                ? e.isCorruption()
+                : cause instanceof DamagedKeysException && !listening;
+    }
+
+    private boolean canRecoverFromPeers() {
+        return node.role() == NodeEntry.Role.COORDINATOR
+                ? file.getNodes(NodeEntry.Role.COORDINATOR).size() >= MIN_RECOVERABLE_GROUP_SIZE
+                : file.shards().stream()
+                                .mapToInt(shard -> shard.replicas().size())
+                                .filter(count -> count > 0)
+                                .min()
+                                .orElse(0)
+                        >= MIN_RECOVERABLE_GROUP_SIZE;
     }
 
     /** The first caller keeps the lock, so it decides the exit code, and the event loop blocks while RocksDB finishes. */

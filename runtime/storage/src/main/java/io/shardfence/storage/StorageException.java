@@ -4,12 +4,25 @@ package io.shardfence.storage;
 public final class StorageException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean corruption;
+
     public StorageException(String message) {
+        this(message, false);
+    }
+
+    private StorageException(String message, boolean corruption) {
         super(message);
+        this.corruption = corruption;
     }
 
     public StorageException(String message, Throwable cause) {
         super(message + ": " + cause.getMessage(), cause);
+        corruption = cause instanceof UnreadableBlockException;
+    }
+
+    /** Returns whether stored data is lost, so that a restart on the same files would fail again. */
+    public boolean isCorruption() {
+        return corruption;
     }
 
     /** Returns {@code failure} itself if it has this type, and otherwise wraps it with {@code message}. */
@@ -19,7 +32,9 @@ public final class StorageException extends RuntimeException {
 
     /** Returns the error for stored data that cannot be trusted, with the remedy. */
     public static StorageException forCorruption(String problem) {
-        return new StorageException(problem + ". The data directory is corrupt: move it aside and start the node"
-                + " again, and it will copy its replicas from the other nodes");
+        return new StorageException(
+                problem + ". The data directory is corrupt: move it aside and start the node"
+                        + " again, and it will copy its replicas from the other nodes",
+                true);
     }
 }

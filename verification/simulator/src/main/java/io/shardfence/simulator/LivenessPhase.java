@@ -8,8 +8,6 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.Job;
-import io.shardfence.protocol.wire.NodeInfo;
-import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.RebuildWait;
@@ -28,7 +26,6 @@ import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.OperatorClient;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -284,7 +281,8 @@ final class LivenessPhase {
         Topology topology = cluster.getTopology();
         List<ShardInfo> unsettledShards = topology.getShardsList().stream()
                 .filter(shard -> Topologies.isChangingReplicas(shard)
-                        || !Quiescence.listUsableServers(topology, faultyNodes).containsAll(shard.getTargetReplicasList()))
+                        || !Quiescence.listUsableServers(topology, faultyNodes)
+                                .containsAll(shard.getTargetReplicasList()))
                 .toList();
         boolean isBlocked = !faultyNodes.isEmpty()
                 && !unsettledShards.isEmpty()

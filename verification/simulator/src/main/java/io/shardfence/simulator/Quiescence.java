@@ -1,8 +1,8 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.shard.ShardView;
@@ -60,8 +60,7 @@ public final class Quiescence {
 
     private Optional<String> findReplicaChange() {
         return topology.getShardsList().stream()
-                .filter(shard -> Topologies.isChangingReplicas(shard)
-                        && !lacksSuccessor(topology, shard, faultyNodes))
+                .filter(shard -> Topologies.isChangingReplicas(shard) && !lacksSuccessor(topology, shard, faultyNodes))
                 .map(shard -> "a shard is still changing its replicas: " + Timeline.formatMessage(shard))
                 .findFirst();
     }

@@ -1,25 +1,19 @@
 package io.shardfence.simulator;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
-import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_TOO_LATE;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
-import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.cluster.ClusterShape;
-import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
-import java.util.List;
-import java.util.Optional;
-import java.util.Random;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.fault.NodeFaults;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A server that still sends heartbeats, but can act on nothing. */
@@ -54,12 +48,16 @@ class StalledServerTest {
     @EnumSource
     void removalOfAnotherServerEndsBeforeTheRepairTimeout(Fault fault) {
         SimulatedNode stalled = beginFault(fault, FAULT_DURATION_MS);
-        SimulatedNode leaving = cluster.getNode(cluster.getTopology().getShards(0).getReplicas(1));
+        SimulatedNode leaving =
+                cluster.getNode(cluster.getTopology().getShards(0).getReplicas(1));
         simulation.getScheduler().runFor(5_000);
 
         simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
         simulation.requireOutcome(
-                Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove(leaving.getInfo().getName())),
+                Commands.createNodeChange(
+                        "remove",
+                        ChangeNodeCommand.newBuilder()
+                                .setRemove(leaving.getInfo().getName())),
                 OUTCOME_STATUS_OK);
 
         simulation.waitUntil("the leaving server has no replica", () -> !hasReplica(leaving));
@@ -71,7 +69,8 @@ class StalledServerTest {
         simulation.requireOutcome(
                 Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(repairTimeoutMs)),
                 OUTCOME_STATUS_OK);
-        SimulatedNode server = cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
+        SimulatedNode server =
+                cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
         if (fault == Fault.DISK_HANG) {
             NodeFaults.stallDisk(server, FAULT_DURATION_MS);
         } else {

@@ -5,7 +5,6 @@ import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.PlannedReplicaMove;
-import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
@@ -58,7 +57,6 @@ final class ReplicaPlanner {
     private final Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
     /** The servers that a repair is replacing. One that has returned seems empty, but will get its replicas back. */
     private final Set<Integer> replacedServers = new LinkedHashSet<>();
-
 
     private final List<Integer> plannedServers = new ArrayList<>();
     private final Set<String> blockers = new LinkedHashSet<>();

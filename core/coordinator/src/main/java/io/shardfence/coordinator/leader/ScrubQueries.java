@@ -71,7 +71,7 @@ record ScrubQueries(LeaderContext context) {
         } else if (sources.stream().noneMatch(context.liveness()::isReachable)) {
             return "no other replica is reachable to rebuild it from; start one";
         } else if (context.liveness().getRecentHeartbeat(damagedNode).getStoreDamaged()) {
-            return "cannot be rebuilt in that data directory; replace the node, or move the directory aside and restart it";
+            return "so is that server's whole store, which it replaces once all other replicas of its shards have read their rows without damage";
         }
         return "it is rebuilt once a peer has read all its own rows without damage";
     }

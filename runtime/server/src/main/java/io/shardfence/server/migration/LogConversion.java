@@ -35,7 +35,7 @@ final class LogConversion {
             renameDirectory(log, source);
         }
         if (Files.exists(source)) {
-            MigrationCheck.deleteDirectory(log);
+            DurableFiles.deleteDirectory(log);
             try (SegmentedLogStore target = directory.openLogStore(callbacks);
                     Options options = new Options().setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
                     RocksDB database = RocksDB.openReadOnly(options, source.toString());
@@ -46,7 +46,7 @@ final class LogConversion {
             }
             renameDirectory(source, obsolete);
         }
-        MigrationCheck.deleteDirectory(obsolete);
+        DurableFiles.deleteDirectory(obsolete);
     }
 
     private static void copyEntries(RocksIterator iterator, LogStore target, CallbackQueue callbacks)

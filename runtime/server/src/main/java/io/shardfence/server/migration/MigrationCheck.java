@@ -1,6 +1,7 @@
 package io.shardfence.server.migration;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.config.DurableFiles;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.rocks.RocksStateStore;
@@ -10,8 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** Runs both stores in a temporary subdirectory, so that a node that cannot run here leaves its data to the old release. */
 final class MigrationCheck {
@@ -24,11 +23,11 @@ final class MigrationCheck {
     static void checkRequirements(DataDirectory directory) {
         Path trialDirectory = directory.getPath().resolve(DIRECTORY_NAME);
         try {
-            deleteDirectory(trialDirectory);
+            DurableFiles.deleteDirectory(trialDirectory);
             try {
                 runStores(trialDirectory);
             } finally {
-                deleteDirectory(trialDirectory);
+                DurableFiles.deleteDirectory(trialDirectory);
             }
         } catch (IOException | RuntimeException e) {
             throw new StorageException(
@@ -37,16 +36,6 @@ final class MigrationCheck {
                             + ", because a trial of this release's storage failed in it"
                             + " (it needs free space and a file system with direct I/O)",
                     e);
-        }
-    }
-
-    static void deleteDirectory(Path directory) throws IOException {
-        if (Files.isDirectory(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
         }
     }
 

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ public final class DataDirectory implements AutoCloseable {
                 acquireLock(path, lockChannel);
                 DataDirectory directory = new DataDirectory(path, lockChannel, file, node);
                 directory.loadIdentity();
+                directory.getReplacedStores().completeRequests();
                 return directory;
             } catch (RuntimeException | IOException e) {
                 lockChannel.close();
@@ -83,6 +85,10 @@ public final class DataDirectory implements AutoCloseable {
 
     public Path getPath() {
         return path;
+    }
+
+    public ReplacedStores getReplacedStores() {
+        return new ReplacedStores(path, List.of(LOG_DIRECTORY, STATE_DIRECTORY));
     }
 
     public Path getLogDirectory() {

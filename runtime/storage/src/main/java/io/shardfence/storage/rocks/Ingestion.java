@@ -48,8 +48,7 @@ final class Ingestion implements Write {
     /** Returns nothing if the file is unreadable. The first call reads it, at the latest on the writer thread. */
     Optional<KeyRange> loadRange() {
         if (!range.isDone()) {
-            // Of concurrent readers the first decides, so all see one result.
-            range.complete(rangeReader.apply(path));
+            readRange();
         }
         return range.join();
     }
@@ -74,6 +73,12 @@ final class Ingestion implements Write {
 
     boolean hasSucceeded() {
         return outcome.getNow(false);
+    }
+
+    private synchronized void readRange() {
+        if (!range.isDone()) {
+            range.complete(rangeReader.apply(path));
+        }
     }
 
     private boolean overlaps(KeyRange keys) {

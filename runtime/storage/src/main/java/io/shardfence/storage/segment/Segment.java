@@ -1,8 +1,10 @@
 package io.shardfence.storage.segment;
 
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.UnreadableBlockException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -101,7 +103,13 @@ final class Segment {
         int byteCountRead = 0;
         while (buffer.position() < size && byteCountRead >= 0) {
             buffer.limit(Math.min(size, buffer.position() + MAX_TRANSFER_BYTES));
-            byteCountRead = channel.read(buffer, offset + buffer.position());
+            try {
+                byteCountRead = channel.read(buffer, offset + buffer.position());
+            } catch (ClosedChannelException e) {
+                throw e;
+            } catch (IOException e) {
+                throw new UnreadableBlockException(offset + buffer.position(), e);
+            }
         }
         return buffer.flip();
     }

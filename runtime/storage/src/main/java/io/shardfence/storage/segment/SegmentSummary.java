@@ -2,11 +2,13 @@ package io.shardfence.storage.segment;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.storage.UnreadableBlockException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,10 +45,12 @@ final class SegmentSummary {
 
     /** Applies the summary of {@code segment} to {@code index}. Returns false, with nothing changed, if it is unusable. */
     static boolean replay(Segment segment, LogIndex index) throws IOException {
-        if (!Files.exists(segment.getSummaryPath())) {
+        ByteBuffer input;
+        try {
+            input = Segment.readFile(segment.getSummaryPath(), ByteBuffer.allocate(0));
+        } catch (NoSuchFileException | UnreadableBlockException e) {
             return false;
         }
-        ByteBuffer input = Segment.readFile(segment.getSummaryPath(), ByteBuffer.allocate(0));
         List<LogRecord> records = new ArrayList<>();
         long segmentByteCount = 0;
         int offset = 0;

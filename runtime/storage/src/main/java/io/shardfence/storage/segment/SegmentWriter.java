@@ -152,10 +152,21 @@ final class SegmentWriter implements AutoCloseable {
         long endOffset = offset + bytes.remaining();
         retry.run(() -> {
             while (bytes.hasRemaining()) {
-                channel.write(bytes, endOffset - bytes.remaining());
+                writeOrTruncate(bytes, endOffset - bytes.remaining());
             }
         });
         return endOffset;
+    }
+
+    /** Overwriting part of an unreadable block fails each time. Nothing above {@code offset} is needed, so the retry gets new blocks. */
+    private void writeOrTruncate(ByteBuffer bytes, long offset) throws IOException {
+        try {
+            channel.write(bytes, offset);
+        } catch (IOException e) {
+            channel.truncate(offset);
+            fileSize = Math.min(fileSize, offset);
+            throw e;
+        }
     }
 
     /** The directory is synced each time, so that a crash never leaves a gap in the numbers. */

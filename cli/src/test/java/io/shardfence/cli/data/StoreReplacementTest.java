@@ -1,0 +1,135 @@
+package io.shardfence.cli.data;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.cli.fixture.FaultyDisk;
+import io.shardfence.cli.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damages the files that all replicas of a node share. */
+class StoreReplacementTest {
+    private static final int ROW_COUNT = 200;
+
+    @RegisterExtension
+    final TestCluster cluster =
+            new TestCluster(layout -> layout.setShardCount(2).setChunkCount(2).setStopped(true));
+
+    private final Map<String, String> rows = TestRows.createIncompressibleRows(ROW_COUNT);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"server-2", "coordinator-2"})
+    void nodeWithAnUnreadableLogRebuildsItself(String node) throws Exception {
+        TestRows.writeRows(cluster, rows);
+        waitUntilHealthy();
+        cluster.killNode(node);
+        FaultyDisk disk = new FaultyDisk(cluster);
+        disk.addBadBlock(findLargestFile(node, "log", ".log"), 0);
+
+        disk.startNodes().expectExitCode(0);
+
+        waitForLogLine(node, "because each of its groups has an intact replica");
+        assertThat(getDataDirectory(node).resolve("damaged")).doesNotExist();
+        assertAllReplicasAreWhole();
+    }
+
+    @Test
+    void damagedLogIsKeptUntilAPeerHasTheRows() throws Exception {
+        TestRows.writeRows(cluster, rows);
+        waitUntilHealthy();
+        List.of("server-1", "server-2", "server-3").forEach(cluster::killNode);
+        Path segment = findLargestFile("server-2", "log", ".log");
+        FaultyDisk.flipByte(segment, 0);
+
+        cluster.getLocalCluster().startNode("server-2");
+
+        TestCluster.waitUntil(
+                "server-2 waits for its peers",
+                () -> cluster.getAdmin().getStatus().getWaitingGroupsCount() == 2);
+        Path keptSegment = getDataDirectory("server-2").resolve("damaged/log").resolve(segment.getFileName());
+        assertThat(keptSegment).content(ISO_8859_1).contains(rows.get("key7"));
+        List.of("server-1", "server-3").forEach(cluster.getLocalCluster()::startNode);
+        TestCluster.waitUntil("the damaged log is deleted", () -> !Files.exists(keptSegment));
+        assertAllReplicasAreWhole();
+    }
+
+    @Test
+    void badBlockAheadOfTheLogDoesNotBlockIt() throws Exception {
+        FaultyDisk disk = new FaultyDisk(cluster);
+        cluster.killNode("server-2");
+        disk.startNodes().expectExitCode(0);
+        waitUntilHealthy();
+        Path segment = findLargestFile("server-2", "log", ".log");
+        disk.addBadBlock(segment, Files.size(segment) - 1);
+
+        TestRows.writeRows(cluster, rows);
+
+        waitForLogLine("server-2", "the log is writable again");
+        assertAllReplicasAreWhole();
+    }
+
+    @Test
+    void storeWithDamageInLevel0IsReplacedOnlyOnceBothPeersAreIntact() throws Exception {
+        TestRows.writeRows(cluster, rows);
+        TestCluster.waitUntil(
+                "server-2 leads shard 1",
+                () -> cluster.getAdmin().getShards().getShards(1).getLeader().equals("server-2"));
+        TestCluster.waitUntil(
+                "the rows are flushed", () -> Files.size(findLargestFile("server-2", "state", ".sst")) > 200_000);
+        Path table = findLargestFile("server-2", "state", ".sst");
+        // The second half of the file has the rows of shard 1, which this server leads.
+        FaultyDisk.flipByte(table, Files.size(table) * 3 / 4);
+        cluster.signalNode("server-3", "STOP");
+
+        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+
+        waitForLogLine("server-2", "a table file that all replicas share is damaged");
+        TestRows.writeRows(cluster, rows);
+        assertThat(cluster.readLog("server-2")).doesNotContain("restarts");
+        cluster.signalNode("server-3", "CONT");
+        waitForLogLine("server-2", "deletes its damaged stores and restarts");
+        assertAllReplicasAreWhole();
+    }
+
+    private void assertAllReplicasAreWhole() {
+        waitUntilHealthy();
+        cluster.runScrub();
+        assertThat(cluster.getAdmin().getStatus().getScrub().getProblemsList()).isEmpty();
+        assertThat(cluster.getAdmin().getStatus().getScrub().getOutvotedReplicaCount())
+                .isZero();
+        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+    }
+
+    private void waitUntilHealthy() {
+        TestCluster.waitUntil(
+                "every replica is usable",
+                () -> cluster.getAdmin().checkHealth().getOk());
+    }
+
+    private void waitForLogLine(String node, String text) {
+        TestCluster.waitUntil(
+                node + " logs: " + text, () -> cluster.readLog(node).contains(text));
+    }
+
+    private Path getDataDirectory(String node) {
+        return cluster.getDirectory().resolve("data").resolve(node);
+    }
+
+    private Path findLargestFile(String node, String subdirectory, String suffix) throws IOException {
+        try (Stream<Path> paths = Files.list(getDataDirectory(node).resolve(subdirectory))) {
+            return paths.filter(path -> path.toString().endsWith(suffix))
+                    .max(Comparator.comparingLong(path -> path.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+}

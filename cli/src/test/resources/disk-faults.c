@@ -1,0 +1,91 @@
+/*
+ * An LD_PRELOAD library that makes system calls fail as a bad disk or a limited file system does.
+ *
+ * A file $DISK_FAULTS/bad-block-INODE holds an offset. Reads and writes that cover that byte of the inode return EIO,
+ * until a truncation frees it. While $DISK_FAULTS/hang-reads exists, reads of table files block. While
+ * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL.
+ */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static bool has_fault(const char *name) {
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s/%s", getenv("DISK_FAULTS"), name);
+    return access(path, F_OK) == 0;
+}
+
+/* Returns the offset of the bad byte, or -1. Writes the name of its control file to `path`. */
+static off_t find_bad_offset(int descriptor, char path[PATH_MAX]) {
+    struct stat status;
+    long offset = -1;
+    if (fstat(descriptor, &status) == 0) {
+        snprintf(path, PATH_MAX, "%s/bad-block-%lu", getenv("DISK_FAULTS"), status.st_ino);
+        FILE *file = fopen(path, "re");
+        if (file != NULL) {
+            offset = fscanf(file, "%ld", &offset) == 1 ? offset : -1;
+            fclose(file);
+        }
+    }
+    return offset;
+}
+
+static ssize_t transfer_bytes(long call, int descriptor, const void *buffer, size_t count, off_t offset) {
+    char path[PATH_MAX];
+    off_t bad_offset = find_bad_offset(descriptor, path);
+    if (bad_offset >= offset && bad_offset < offset + (off_t) count) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(call, descriptor, buffer, count, offset);
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t count, off_t offset) {
+    while ((fcntl(descriptor, F_GETFL) & O_DIRECT) && has_fault("hang-reads")) {
+        usleep(10000);
+    }
+    return transfer_bytes(SYS_pread64, descriptor, buffer, count, offset);
+}
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t count, off_t offset) {
+    return transfer_bytes(SYS_pwrite64, descriptor, buffer, count, offset);
+}
+
+int ftruncate64(int descriptor, off_t size) {
+    char path[PATH_MAX];
+    if (find_bad_offset(descriptor, path) >= size) {
+        unlink(path);
+    }
+    return syscall(SYS_ftruncate, descriptor, size);
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list arguments;
+    va_start(arguments, flags);
+    mode_t mode = va_arg(arguments, mode_t);
+    va_end(arguments);
+    if ((flags & O_DIRECT) && has_fault("no-direct-io")) {
+        errno = EINVAL;
+        return -1;
+    }
+    int descriptor = syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+    struct stat status;
+    char control_path[PATH_MAX];
+    /* A new file may reuse the inode of a deleted one. */
+    if (descriptor >= 0 && (flags & O_CREAT) && fstat(descriptor, &status) == 0 && status.st_size == 0
+            && find_bad_offset(descriptor, control_path) >= 0) {
+        unlink(control_path);
+    }
+    return descriptor;
+}
+
+ssize_t pread(int, void *, size_t, off_t) __attribute__((alias("pread64")));
+int open(const char *, int, ...) __attribute__((alias("open64")));
