@@ -176,7 +176,7 @@ final class BackgroundMonitor {
         database.compactionPriority.setUrgent(unpaced || level0FileCount > PACED_LEVEL0_FILE_COUNT);
         baseBytesPerSecond = unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes, level0FileCount);
         applyRate();
-        unlinks.updateRate(usage, transientBytes, isSpaceLow() || errors.isDiskFull());
+        unlinks.updateRate(usage, transientBytes, isSpaceLow() || errors.isDiskFull(), reclaimingCount.get() > 0);
         threads.monitor.schedule(
                 unpaced && debtBytes + writeBytesPerSecond > 0 ? STALLED_SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS,
                 this::takeSample);

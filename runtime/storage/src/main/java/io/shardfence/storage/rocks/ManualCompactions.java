@@ -28,6 +28,7 @@ final class ManualCompactions {
         return database.instance
                 .registerResource(new CompactRangeOptions())
                 .setAllowWriteStall(true)
+                .setMaxSubcompactions(StateDatabase.COMPACTION_THREAD_COUNT)
                 // The last level can hold tombstones, and versions that a closed snapshot needed.
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
     }

@@ -17,8 +17,8 @@ import org.rocksdb.RocksDBException;
 final class Reclaimer {
     static final long ROUND_INTERVAL_MS = 500;
 
-    /** While moves run and their space is needed. Each flush adds a file to level 0. */
-    private static final int ROUNDS_PER_FLUSH = 4;
+    /** While moves run, a round does nothing unless it is one of this many. Each flush adds a file to level 0. */
+    private static final int MOVING_ROUND_STRIDE = 4;
 
     /**
      * In a run of moves the next chunk often completes the file at the end of a range. So ranges are retired after the
@@ -63,9 +63,11 @@ final class Reclaimer {
     void runRound() throws RocksDBException, IOException {
         try {
             boolean moving = database.moves.isActive();
-            if (!moving
-                    || (!monitor.unlinks.isDeferring() && ++roundCount % ROUNDS_PER_FLUSH == 0)
-                    || hasUrgentRange()) {
+            boolean deferrable = moving && !hasUrgentRange();
+            if (deferrable && ++roundCount % MOVING_ROUND_STRIDE != 0) {
+                return;
+            }
+            if (!deferrable || !monitor.unlinks.isDeferring()) {
                 flushDeletions();
             }
             List<KeyRange> ranges = unlinkFiles();

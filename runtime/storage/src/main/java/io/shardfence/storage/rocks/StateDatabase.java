@@ -56,7 +56,7 @@ final class StateDatabase {
     private static final int ZSTD_LEVEL = -1;
 
     private static final int BLOCK_BYTES = 16 << 10;
-    private static final int COMPACTION_THREAD_COUNT = 2;
+    static final int COMPACTION_THREAD_COUNT = 2;
     private static final int MAX_FILES_PER_COMPACTION = 5;
     private static final long RATE_REFILL_PERIOD_US = 10_000;
     private static final long INITIAL_BYTES_PER_SECOND = 64 << 20;

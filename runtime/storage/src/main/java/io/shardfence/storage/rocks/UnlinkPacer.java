@@ -12,6 +12,9 @@ import org.rocksdb.RocksDBException;
 final class UnlinkPacer {
     private static final long MIN_BYTES_PER_SECOND = 64 << 20;
     private static final long MIN_MOVING_BYTES_PER_SECOND = 16 << 20;
+    /** A compaction of garbage reads several times what it writes. */
+    private static final long RECLAIMING_BYTES_PER_SECOND = 256 << 20;
+
     private static final int BACKLOG_DEADLINE_S = 5;
     private static final int MOVING_BACKLOG_DEADLINE_S = 20;
 
@@ -68,12 +71,14 @@ final class UnlinkPacer {
         return deferredBytes + Stream.of(trash).mapToLong(File::length).sum();
     }
 
-    void updateRate(DiskUsage usage, long obsoleteBytes, boolean needsSpace) throws RocksDBException {
+    void updateRate(DiskUsage usage, long obsoleteBytes, boolean needsSpace, boolean reclaiming)
+            throws RocksDBException {
         double maxBytes =
                 Math.min(MAX_DEFERRED_BYTES, MAX_DEFERRED_SHARE * (usage.freeBytes() - usage.getMarginBytes()));
         boolean moving = database.moves.isActive();
         limitReached = moving && (limitReached || needsSpace || obsoleteBytes + deletedRangeBytes > maxBytes);
-        bytesPerSecond = computeRate(moving, obsoleteBytes, (long) maxBytes, bytesPerSecond);
+        long previousRate = Math.max(bytesPerSecond, reclaiming ? RECLAIMING_BYTES_PER_SECOND : 0);
+        bytesPerSecond = computeRate(moving, obsoleteBytes, (long) maxBytes, previousRate);
         // The rate 0 unlinks at once.
         database.fileManager.setDeleteRateBytesPerSecond(needsSpace ? 0 : bytesPerSecond);
         setDeferring(moving && !limitReached);
