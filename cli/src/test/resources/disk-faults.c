@@ -3,7 +3,8 @@
  *
  * A file $DISK_FAULTS/bad-block-INODE holds an offset. Reads and writes that cover that byte of the inode return EIO,
  * until a truncation frees it. While $DISK_FAULTS/hang-reads exists, reads of table files block. While
- * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL.
+ * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL. With slow-syncs, fdatasync takes 500 ms, and with
+ * hang-large-syncs it blocks for a file above 512 KiB.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -57,6 +58,15 @@ ssize_t pread64(int descriptor, void *buffer, size_t count, off_t offset) {
 
 ssize_t pwrite64(int descriptor, const void *buffer, size_t count, off_t offset) {
     return transfer_bytes(SYS_pwrite64, descriptor, buffer, count, offset);
+}
+
+int fdatasync(int descriptor) {
+    struct stat status;
+    while (has_fault("hang-large-syncs") && fstat(descriptor, &status) == 0 && status.st_size > 1 << 19) {
+        usleep(10000);
+    }
+    usleep(has_fault("slow-syncs") ? 500000 : 0);
+    return syscall(SYS_fdatasync, descriptor);
 }
 
 int ftruncate64(int descriptor, off_t size) {

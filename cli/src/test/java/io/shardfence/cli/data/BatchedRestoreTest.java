@@ -1,5 +1,11 @@
 package io.shardfence.cli.data;
 
+import io.shardfence.protocol.Restores;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.nio.file.Files;
+import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.FaultyDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.api.local.LocalClusterOptions;
@@ -31,6 +37,33 @@ class BatchedRestoreTest {
         assertThat(target.sendGet(target.getFirstServer().name(), "/metrics").body())
                 .as("fewer than 100 operations")
                 .containsPattern("shardfence_operations_total\\{result=\"ok\"} \\d{1,2}\\b");
+        assertThat(TestRows.readRows(target)).isEqualTo(rows);
+    }
+
+    /** The second run compares each loaded row, which is more than the client may queue for so slow a server. */
+    @Test
+    void killedRestoreResumesOnAServerThatCannotKeepUp(@TempDir Path directory) throws Exception {
+        Map<String, String> rows = IntStream.range(0, 30_000).boxed().collect(Collectors.toMap(index -> "key" + index, index -> "value".repeat(4)));
+        TestRows.writeRows(source, rows);
+        source.runJson(0, "backup", "--output", directory.toString());
+        FaultyDisk disk = new FaultyDisk(target);
+        target.killNode("server-1");
+        disk.startNodes().expectExitCode(0);
+        disk.hangLargeSyncs();
+        Process restore = new ProcessBuilder(
+                        Cli.writeExecutable(target.getDirectory().resolve("bin")).toString(),
+                        "restore",
+                        directory.toString(),
+                        "--cluster",
+                        target.getLocalCluster().getClusterFilePath().toString())
+                .start();
+        TestCluster.waitUntil("rows are in the log", () -> Files.size(target.findLargestFile("server-1", "log", ".log")) > FaultyDisk.MAX_SYNCED_FILE_BYTES);
+        restore.destroyForcibly().waitFor();
+        assertThat(Restores.isUnfinished(target.getAdmin().getStatus().getRestore())).isTrue();
+        disk.slowSyncs();
+
+        target.runJson(0, "restore", directory.toString());
+
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
     }
 

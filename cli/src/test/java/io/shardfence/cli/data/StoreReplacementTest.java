@@ -34,12 +34,12 @@ class StoreReplacementTest {
         waitUntilHealthy();
         cluster.killNode(node);
         FaultyDisk disk = new FaultyDisk(cluster);
-        disk.addBadBlock(findLargestFile(node, "log", ".log"), 0);
+        disk.addBadBlock(cluster.findLargestFile(node, "log", ".log"), 0);
 
         disk.startNodes().expectExitCode(0);
 
         waitForLogLine(node, "because each of its groups has an intact replica");
-        assertThat(getDataDirectory(node).resolve("damaged")).doesNotExist();
+        assertThat(cluster.getDataDirectory(node).resolve("damaged")).doesNotExist();
         assertAllReplicasAreWhole();
     }
 
@@ -48,7 +48,7 @@ class StoreReplacementTest {
         TestRows.writeRows(cluster, rows);
         waitUntilHealthy();
         List.of("server-1", "server-2", "server-3").forEach(cluster::killNode);
-        Path segment = findLargestFile("server-2", "log", ".log");
+        Path segment = cluster.findLargestFile("server-2", "log", ".log");
         FaultyDisk.flipByte(segment, 0);
 
         cluster.getLocalCluster().startNode("server-2");
@@ -56,7 +56,7 @@ class StoreReplacementTest {
         TestCluster.waitUntil(
                 "server-2 waits for its peers",
                 () -> cluster.getAdmin().getStatus().getWaitingGroupsCount() == 2);
-        Path keptSegment = getDataDirectory("server-2").resolve("damaged/log").resolve(segment.getFileName());
+        Path keptSegment = cluster.getDataDirectory("server-2").resolve("damaged/log").resolve(segment.getFileName());
         assertThat(keptSegment).content(ISO_8859_1).contains(rows.get("key7"));
         List.of("server-1", "server-3").forEach(cluster.getLocalCluster()::startNode);
         TestCluster.waitUntil("the damaged log is deleted", () -> !Files.exists(keptSegment));
@@ -69,7 +69,7 @@ class StoreReplacementTest {
         cluster.killNode("server-2");
         disk.startNodes().expectExitCode(0);
         waitUntilHealthy();
-        Path segment = findLargestFile("server-2", "log", ".log");
+        Path segment = cluster.findLargestFile("server-2", "log", ".log");
         disk.addBadBlock(segment, Files.size(segment) - 1);
 
         TestRows.writeRows(cluster, rows);
@@ -85,8 +85,8 @@ class StoreReplacementTest {
                 "server-2 leads shard 1",
                 () -> cluster.getAdmin().getShards().getShards(1).getLeader().equals("server-2"));
         TestCluster.waitUntil(
-                "the rows are flushed", () -> Files.size(findLargestFile("server-2", "state", ".sst")) > 200_000);
-        Path table = findLargestFile("server-2", "state", ".sst");
+                "the rows are flushed", () -> Files.size(cluster.findLargestFile("server-2", "state", ".sst")) > 200_000);
+        Path table = cluster.findLargestFile("server-2", "state", ".sst");
         // The second half of the file has the rows of shard 1, which this server leads.
         FaultyDisk.flipByte(table, Files.size(table) * 3 / 4);
         cluster.signalNode("server-3", "STOP");
@@ -121,15 +121,4 @@ class StoreReplacementTest {
                 node + " logs: " + text, () -> cluster.readLog(node).contains(text));
     }
 
-    private Path getDataDirectory(String node) {
-        return cluster.getDirectory().resolve("data").resolve(node);
-    }
-
-    private Path findLargestFile(String node, String subdirectory, String suffix) throws IOException {
-        try (Stream<Path> paths = Files.list(getDataDirectory(node).resolve(subdirectory))) {
-            return paths.filter(path -> path.toString().endsWith(suffix))
-                    .max(Comparator.comparingLong(path -> path.toFile().length()))
-                    .orElseThrow();
-        }
-    }
 }
