@@ -37,6 +37,22 @@ class RespHalfCloseTest {
     }
 
     @Test
+    void writesThatFollowAReplyAndEndTheInputAreApplied() throws IOException {
+        for (int index = 0; index < 10; index++) {
+            try (Socket socket = new Socket(
+                    cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+                socket.getOutputStream().write("AUTH password\nEXISTS key\n".getBytes(US_ASCII));
+                assertThat(socket.getInputStream().readNBytes(9)).asString(US_ASCII).isEqualTo("+OK\r\n:0\r\n");
+
+                socket.getOutputStream().write("SET key value\nDEL key\n".getBytes(US_ASCII));
+                socket.shutdownOutput();
+
+                assertThat(socket.getInputStream()).hasContent("+OK\r\n:1\r\n");
+            }
+        }
+    }
+
+    @Test
     void incompleteLastCommandGetsAnError() throws IOException {
         try (Socket socket = new Socket(
                 cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {

@@ -1,5 +1,7 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.NodeInfo;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
@@ -30,6 +32,7 @@ public final class ClusterClient implements Endpoint {
     private final AdminRequests admin;
     private final TopologyCache topology;
     private final DataOperations operations;
+    private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
     private final SharedStatusReads statusReads;
 
@@ -73,13 +76,37 @@ public final class ClusterClient implements Endpoint {
      */
     public Cancellable execute(
             OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
-        return operations.execute(kind, key, value, 0, timeoutMs, callback);
+        return execute(defaultCaller, kind, key, value, timeoutMs, callback);
+    }
+
+    /** As the overload without {@code caller}, for use with {@link #abandonWrites}. */
+    public Cancellable execute(
+            Caller caller, OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
+        return operations.execute(caller, kind, key, value, 0, timeoutMs, callback);
+    }
+
+    /**
+     * Notes that {@code caller} may have given up. Its pending and later writes go on, but none takes effect after a write of
+     * its key that begins after this call. One fails if that cannot be ruled out, which needs a recent reply from its server.
+     */
+    public void abandonWrites(Caller caller) {
+        operations.abandonedWrites.abandonWrites(caller);
+    }
+
+    /** Prepares for {@link #abandonWrites}, at a bounded rate of messages. */
+    public void refreshServerTimes() {
+        operations.abandonedWrites.refreshTimes(
+                () -> getTopology().getNodesList().stream()
+                        .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                        .map(NodeInfo::getId)
+                        .toList(),
+                env.scheduler().getNowMs());
     }
 
     /** As a GET, but the result is {@link DataResult#NO_REPLY_SPACE} unless the value fits {@code maxValueBytes}. */
     public Cancellable readValue(ByteString key, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
         int limitBytes = maxValueBytes < Limits.MAX_VALUE_BYTES ? maxValueBytes : 0;
-        return operations.execute(
+        return operations.execute(defaultCaller,
                 OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, limitBytes, timeoutMs, callback);
     }
 

@@ -44,6 +44,7 @@ final class DataOperations {
     private static final int MAX_OVERLOAD_RETRIES = 3;
     private static final long OVERLOAD_BACKOFF_MS = 20;
     private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
+    private static final String OVERTAKEN_CAUSE = "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
     private static final DataResult SHED_RESULT =
             DataResult.createFailure(Status.OVERLOADED, "the key's server cannot keep up");
 
@@ -56,6 +57,7 @@ final class DataOperations {
     private final WriteConfirmations confirmations;
     private final Int2LongLinkedOpenHashMap nextWatchTimesMs = new Int2LongLinkedOpenHashMap();
     private final SendWindows windows = new SendWindows(this::startOperation);
+    final AbandonedWrites abandonedWrites;
     private final SetChains chains = new SetChains();
     private final long session;
     /** In ascending order of sequence, so the first key is the sequence floor. */
@@ -75,6 +77,7 @@ final class DataOperations {
         this.restoreToken = restoreToken;
         this.batcher = new RequestBatcher(env);
         this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::isAwaited);
+        this.abandonedWrites = new AbandonedWrites(batcher);
         this.session = env.random().nextLong();
     }
 
@@ -83,6 +86,7 @@ final class DataOperations {
     }
 
     Cancellable execute(
+            Caller caller,
             OperationKind kind,
             ByteString key,
             ByteString value,
@@ -95,7 +99,7 @@ final class DataOperations {
             return () -> {};
         }
         long nowMs = env.scheduler().getNowMs();
-        PendingOperation operation = new PendingOperation(kind, key, value, nowMs, timeoutMs, callback);
+        PendingOperation operation = new PendingOperation(caller, kind, key, value, nowMs, timeoutMs, callback);
         operation.maxValueBytes = maxValueBytes;
         int node = leaders.getLeader(routes.getOwner(operation.position));
         if (windows.offerOperation(node, operation, chains.addOperation(operation))) {
@@ -188,6 +192,9 @@ final class DataOperations {
 
     private boolean isAwaited(WriteId write) {
         PendingOperation operation = write.getSession() == session ? pending.get(write.getSequence()) : null;
+        if (operation != null && operation.isAbandoned()) {
+            cancelOperation(operation);
+        }
         boolean awaited =
                 operation != null && operation.isAwaited(env.scheduler().getNowMs());
         if (!awaited) {
@@ -220,6 +227,10 @@ final class DataOperations {
 
     private void startOperation(PendingOperation operation) {
         operation.sequence = nextSequence++;
+        if (operation.isWrite() && !abandonedWrites.recordStart(operation)) {
+            operation.failureCause = OVERTAKEN_CAUSE;
+            operation.cancelled = true;
+        }
         operation.firstMapVersion = routes.getMapVersion();
         operation.epoch = epoch;
         SetChains.onStarted(operation);
@@ -264,9 +275,13 @@ final class DataOperations {
         operation.node = node;
         operation.sentMs = nowMs;
         operation.dueMs = nowMs + PeerHealth.MIN_SILENCE_TIMEOUT_MS;
+        Operation.Builder attempt = Operation.newBuilder();
+        if (operation.caller.abandonmentTimes != null) {
+            attempt.setAbandonmentTime(operation.caller.abandonmentTimes.get(node));
+        }
         batcher.addOperation(
                 node,
-                Operation.newBuilder()
+                attempt
                         .setShard(shard)
                         .setKind(operation.kind)
                         .setKey(operation.key)
@@ -332,8 +347,13 @@ final class DataOperations {
                         MIN_SWEEP_INTERVAL_MS,
                         nowMs);
             }
-            case RESULT_CODE_UNCONFIRMED ->
-                retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
+            case RESULT_CODE_UNCONFIRMED -> {
+                if (operation.isAbandoned()) {
+                    failOperation(operation, Status.UNAVAILABLE, OVERTAKEN_CAUSE);
+                } else {
+                    retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
+                }
+            }
             case RESULT_CODE_NO_REPLY_SPACE -> {
                 env.tracer().hitProbe(ClientProbe.READ_LACKED_REPLY_SPACE);
                 if (operation.maxValueBytes > 0) {

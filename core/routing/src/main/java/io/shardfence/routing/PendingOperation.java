@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A read or write that has no final result yet. */
 final class PendingOperation {
+    final Caller caller;
     final OperationKind kind;
     final ByteString key;
     final ByteString value;
@@ -54,12 +55,14 @@ final class PendingOperation {
     String failureCause = "has not replied";
 
     PendingOperation(
+            Caller caller,
             OperationKind kind,
             ByteString key,
             ByteString value,
             long arrivalMs,
             long timeoutMs,
             Consumer<DataResult> callback) {
+        this.caller = caller;
         this.kind = kind;
         this.key = key;
         this.value = value;
@@ -76,6 +79,10 @@ final class PendingOperation {
     /** Returns whether the caller still waits, so that an attempt may be sent or confirmed. */
     boolean isAwaited(long nowMs) {
         return !cancelled && nowMs < deadlineMs;
+    }
+
+    boolean isAbandoned() {
+        return caller.abandonmentTimes != null;
     }
 
     boolean isInFlight() {

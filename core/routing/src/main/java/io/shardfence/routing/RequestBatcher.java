@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
@@ -54,6 +55,15 @@ final class RequestBatcher {
             sendBatch(node);
         }
         getBatch(node).request.addConfirmedWrites(write);
+        flushTask.request();
+    }
+
+    Int2LongMap copyConfirmedTimes() {
+        return confirmedTimes.clone();
+    }
+
+    void requestTime(int node) {
+        getBatch(node).request.setRequestsTime(true);
         flushTask.request();
     }
 

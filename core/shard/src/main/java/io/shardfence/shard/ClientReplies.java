@@ -85,6 +85,10 @@ final class ClientReplies {
         getBatch(pending.peer()).reply.addUnconfirmedWrites(pending.getId());
     }
 
+    void announceTime(int peer) {
+        getBatch(peer);
+    }
+
     void announceLeadership(int peer, int shard) {
         getBatch(peer).reply.addLedShards(shard);
     }

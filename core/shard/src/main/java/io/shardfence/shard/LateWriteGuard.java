@@ -83,6 +83,20 @@ final class LateWriteGuard {
         }
     }
 
+    /**
+     * As {@link #admitWrite}, for a write that nobody can confirm, so it never waits. The writes that earlier leaders or owners
+     * passed arrived before {@code ownershipTime}.
+     */
+    void admitAbandonedWrite(PendingOperation pending, long ownershipTime, Consumer<PendingOperation> onPass) {
+        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
+        setConfirmedTime(attempt, pending.operation().getAbandonmentTime());
+        if (!queues.containsKey(pending.operation().getKey()) && canPass(attempt)) {
+            passAttempt(attempt);
+        } else {
+            sendRefusal(attempt);
+        }
+    }
+
     void confirmWrites(List<WriteId> writes, long confirmedTime) {
         for (WriteId write : writes) {
             Attempt attempt = unconfirmed.get(write);

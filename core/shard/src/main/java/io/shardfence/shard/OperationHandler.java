@@ -46,6 +46,8 @@ final class OperationHandler {
     private boolean closed;
     private long guardedTerm;
     private long termStartTime;
+    private long guardedCommitCount = -1;
+    private long mapChangeTime;
 
     OperationHandler(
             ServerContext server, ShardState state, Replica replica, Proposals proposals, CopySenders senders) {
@@ -83,6 +85,7 @@ final class OperationHandler {
 
     /** Dispatches the waiting operations again, after a change of ownership, of a freeze or of leadership. */
     void retryWaiting() {
+        updateGuardTimes();
         if (!waiting.isEmpty()) {
             ArrayDeque<PendingOperation> retried = waiting;
             waiting = new ArrayDeque<>();
@@ -158,11 +161,24 @@ final class OperationHandler {
     /** Writes must enter the log in the order in which they pass the guard, and in the same term. */
     private void guardWrite(PendingOperation pending) {
         long term = replica.getTerm();
-        if (term != guardedTerm) {
-            guardedTerm = term;
+        updateGuardTimes();
+        LateWriteGuard guard = server.replies().getWriteGuard();
+        if (pending.operation().hasAbandonmentTime()) {
+            guard.admitAbandonedWrite(pending, Math.max(termStartTime, mapChangeTime), passed -> addWrite(passed, term));
+        } else {
+            guard.admitWrite(pending, termStartTime, passed -> addWrite(passed, term));
+        }
+    }
+
+    private void updateGuardTimes() {
+        if (replica.getTerm() != guardedTerm && replica.isLeader()) {
+            guardedTerm = replica.getTerm();
             termStartTime = server.replies().getClock().advanceTime();
         }
-        server.replies().getWriteGuard().admitWrite(pending, termStartTime, passed -> addWrite(passed, term));
+        if (state.getCommitCount() != guardedCommitCount) {
+            guardedCommitCount = state.getCommitCount();
+            mapChangeTime = server.replies().getClock().advanceTime();
+        }
     }
 
     private void addWrite(PendingOperation pending, long term) {

@@ -198,6 +198,9 @@ public final class ServerNode implements Endpoint {
         long nowMs = server.getNowMs();
         server.replies().getWriteGuard().confirmWrites(request.getConfirmedWritesList(), request.getConfirmedTime());
         request.getWatchedShardsList().forEach(shard -> leaderWatches.addWatch(peer, shard, nowMs));
+        if (request.getRequestsTime()) {
+            server.replies().announceTime(peer);
+        }
         for (Operation operation : request.getOperationsList()) {
             PendingOperation pending = new PendingOperation(peer, operation, nowMs, request.getConfirmedTime());
             boolean admitted = server.replies().admitOperation(pending);

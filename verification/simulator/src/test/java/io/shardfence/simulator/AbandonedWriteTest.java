@@ -1,5 +1,8 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.fakes.Commands;
+import io.shardfence.routing.Caller;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_DELETE;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
@@ -75,6 +78,49 @@ class AbandonedWriteTest {
         expectNextWriteToSurvive(otherRouter);
         assertThat(delayedDeliveries).hasSize(1);
         assertThat(results).extracting(DataResult::status).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void idleRouterAppliesAnAbandonedWriteThatNothingHasOvertaken() {
+        Caller caller = abandonCaller(otherRouter);
+
+        assertThat(runAbandonedSet(otherRouter, caller)).isEqualTo(Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonedWriteThatStartsAfterTheNextOneIsRefused(boolean changesRouter) {
+        Caller caller = abandonCaller(router);
+        expectNextWriteToSurvive(changesRouter ? otherRouter : router);
+
+        assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void abandonedWriteIsRefusedAfterTheNextOneHasMovedWithItsChunk(int recipient) {
+        Caller caller = abandonCaller(router);
+        expectNextWriteToSurvive(otherRouter);
+
+        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(recipient)), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("start"), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.waitUntil("the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+
+        assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
+    }
+
+    private Caller abandonCaller(SimulatedClient client) {
+        client.client().refreshServerTimes();
+        simulation.getScheduler().runFor(100);
+        Caller caller = new Caller();
+        client.client().abandonWrites(caller);
+        return caller;
+    }
+
+    private Status runAbandonedSet(SimulatedClient client, Caller caller) {
+        DataResult result = simulation.awaitResult(
+                callback -> client.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, TIMEOUT_MS, callback));
+        return result.status();
     }
 
     @Test

@@ -83,6 +83,7 @@ public final class DirectiveActions {
         state.deleteRecords.dropVersionsBelow(copy.prepare.getMinDeleteVersion());
         state.writeRecords.importRecords(copy.prepare);
         state.writeRecords.enforceLimits();
+        state.commitCount++;
         state.mapVersion = Math.max(state.mapVersion, listed.getMapVersion());
         endCopy(copy);
         copy.directive = listed;

@@ -41,6 +41,7 @@ public final class ShardState {
     private final List<byte[]> failedIngestionKeys = new ArrayList<>();
 
     long mapVersion;
+    long commitCount;
     private long byteCount;
     private Directive fence;
     private ChunkSpace space;
@@ -168,6 +169,11 @@ public final class ShardState {
     /** Returns the highest map version of any commit applied here. */
     public long getMapVersion() {
         return mapVersion;
+    }
+
+    /** Returns how many commits were applied since this state was opened. They may come in any order of their map versions. */
+    public long getCommitCount() {
+        return commitCount;
     }
 
     /** Returns the lowest epoch of a write that may still be applied. */

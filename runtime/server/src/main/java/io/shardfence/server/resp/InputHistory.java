@@ -24,6 +24,11 @@ final class InputHistory {
 
     /** Returns whether input that ends now is a batch, whose client waits for the replies. */
     boolean isBatch() {
-        return !interactive && monitor.getTickCount() - lastInputTick < MIN_WAIT_TICK_COUNT && !monitor.wasPaused();
+        return !interactive && endsPromptly();
+    }
+
+    /** Returns whether input that ends now does so too soon after its last command for a timeout. */
+    boolean endsPromptly() {
+        return monitor.getTickCount() - lastInputTick < MIN_WAIT_TICK_COUNT && !monitor.wasPaused();
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -15,15 +16,20 @@ interface Keyspace {
     long TIMEOUT_MS = Long.getLong("shardfence.resp.timeoutMs", 1_800);
 
     /** Pending operations take effect in any order, except unconditional SETs of one key, which keep theirs. A GET may end with {@link DataResult#NO_REPLY_SPACE} if {@code maxValueBytes} is below the limit of a value. */
-    Cancellable execute(
+    Cancellable execute(Caller caller,
             OperationKind kind, ByteString key, ByteString value, int maxValueBytes, Consumer<DataResult> callback);
+
+    /** See {@link ClusterClient#abandonWrites}. */
+    void abandonWrites(Caller caller);
+
+    void refreshServerTimes();
 
     void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback);
 
     static Keyspace create(ClusterClient client) {
         return new Keyspace() {
             @Override
-            public Cancellable execute(
+            public Cancellable execute(Caller caller,
                     OperationKind kind,
                     ByteString key,
                     ByteString value,
@@ -31,7 +37,17 @@ interface Keyspace {
                     Consumer<DataResult> callback) {
                 return kind == OperationKind.OPERATION_KIND_GET
                         ? client.readValue(key, maxValueBytes, TIMEOUT_MS, callback)
-                        : client.execute(kind, key, value, TIMEOUT_MS, callback);
+                        : client.execute(caller, kind, key, value, TIMEOUT_MS, callback);
+            }
+
+            @Override
+            public void abandonWrites(Caller caller) {
+                client.abandonWrites(caller);
+            }
+
+            @Override
+            public void refreshServerTimes() {
+                client.refreshServerTimes();
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.client.DataResult;
@@ -33,6 +34,7 @@ final class OperationWindow {
                     + " QUIT instead");
 
     private final Keyspace keyspace;
+    private final Caller caller = new Caller();
     private final ConnectionMemory memory;
     private final Runnable onProgress;
     /** The keys that have an unfinished operation. */
@@ -100,6 +102,11 @@ final class OperationWindow {
                 return;
             }
         }
+    }
+
+    /** Lets the writes of this connection, present or future, take effect only ahead of all that begin from now on. */
+    void abandonWrites() {
+        keyspace.abandonWrites(caller);
     }
 
     /** Lets no write of this connection, present or future, make another attempt. */
@@ -190,7 +197,7 @@ final class OperationWindow {
 
         void startOperation() {
             memory.runningOperationCount++;
-            Cancellable running = keyspace.execute(kind, queue.key, value, reservedBytes, this::onResult);
+            Cancellable running = keyspace.execute(caller, kind, queue.key, value, reservedBytes, this::onResult);
             if (isWrite()) {
                 runningWrites.put(this, running);
             }

@@ -108,10 +108,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || SslCloseCompletionEvent.SUCCESS.equals(event)) {
-            endedAsBatch = inputEnded ? endedAsBatch : history.isBatch();
-            inputEnded = true;
-            if (!endedAsBatch) {
-                window.cancelWrites();
+            if (!inputEnded) {
+                endInput();
             }
             if (event instanceof SslCloseCompletionEvent && !isIdle()) {
                 resetConnection();
@@ -136,6 +134,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             LOG.warn("closing RESP connection from {}", channel.remoteAddress(), cause);
         }
         abortConnection();
+    }
+
+    private void endInput() {
+        inputEnded = true;
+        endedAsBatch = history.isBatch();
+        if (!history.endsPromptly()) {
+            window.cancelWrites();
+        } else if (!endedAsBatch && !isIdle()) {
+            window.abandonWrites();
+        }
     }
 
     /** Returns whether all input has been answered. */

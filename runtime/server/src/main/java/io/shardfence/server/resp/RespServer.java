@@ -65,6 +65,7 @@ public final class RespServer {
         }
         RespConnection connection = new RespConnection(channel, router, new Handshake(password, nextConnectionId++));
         connections.add(connection);
+        router.keyspace().refreshServerTimes();
         channel.pipeline().addLast(connection);
         var unused = channel.closeFuture().addListener(closed -> {
             connections.remove(connection);

@@ -1,5 +1,6 @@
 package io.shardfence.server.resp;
 
+import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -28,6 +29,7 @@ final class FakeKeyspace implements Keyspace {
     final TreeMap<RowCursor, ByteString> rows = new TreeMap<>(ROW_ORDER);
     final Map<String, Status> failingKeys = new HashMap<>();
     int cancelledCount;
+    int abandonmentCount;
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
     private final Random random;
@@ -38,7 +40,7 @@ final class FakeKeyspace implements Keyspace {
     }
 
     @Override
-    public Cancellable execute(
+    public Cancellable execute(Caller caller,
             OperationKind kind, ByteString key, ByteString value, int maxValueBytes, Consumer<DataResult> callback) {
         long sequence = ++lastSequence;
         pending.add(() -> {
@@ -47,6 +49,14 @@ final class FakeKeyspace implements Keyspace {
         });
         return () -> cancelledCount++;
     }
+
+    @Override
+    public void abandonWrites(Caller caller) {
+        abandonmentCount++;
+    }
+
+    @Override
+    public void refreshServerTimes() {}
 
     @Override
     public void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback) {

@@ -153,6 +153,17 @@ class RespConnectionTest {
     }
 
     @Test
+    void writeThatFollowsAReplyAndEndsTheInputRunsAsAbandoned() {
+        connection.sendBytes("PING\n");
+        connection.readReplies();
+
+        connection.sendLastBytes("SET a 1\n");
+
+        assertThat(connection.readReplies()).isEqualTo("+OK\r\n");
+        assertThat(connection.keyspace.abandonmentCount).isOne();
+    }
+
+    @Test
     void closeCancelsTheRunningWriteAndThoseBehindIt() {
         connection.sendBytes("DEL a\nSET a 1\n");
 
@@ -185,16 +196,6 @@ class RespConnectionTest {
         connection.sendLastBytes("SET a 1\nGET a\n");
 
         assertThat(connection.readReplies()).matches("-UNAVAILABLE [^\r]+\r\n\\$-1\r\n");
-    }
-
-    @Test
-    void writeThatAnInteractiveClientSendsWithTheEndOfInputDoesNotRun() {
-        connection.runCommand("PING");
-
-        connection.sendLastBytes("SET a 1\n");
-
-        assertThat(connection.readReplies()).startsWith("-UNAVAILABLE");
-        assertThat(connection.keyspace.rows).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.CommandAttempt;
 import io.shardfence.checker.CommandOutcome;
@@ -79,6 +80,11 @@ public final class Recorder {
     /** Runs one recorded read or write. */
     public Cancellable executeOperation(
             SimulatedClient client, OperationType type, int key, long timeoutMs, Consumer<DataResult> callback) {
+        return executeOperation(client, new Caller(), type, key, timeoutMs, callback);
+    }
+
+    Cancellable executeOperation(
+            SimulatedClient client, Caller caller, OperationType type, int key, long timeoutMs, Consumer<DataResult> callback) {
         OperationKind kind = Observations.toOperationKind(type);
         long valueId = ++lastId;
         ByteString value = type.isSet() ? KeySpace.encodeValue(valueId) : ByteString.EMPTY;
@@ -86,7 +92,7 @@ public final class Recorder {
         if (type == OperationType.SET) {
             setOrder.onInvoke(client, key, index);
         }
-        return client.client().execute(kind, KeySpace.encodeKey(key), value, timeoutMs, result -> {
+        return client.client().execute(caller, kind, KeySpace.encodeKey(key), value, timeoutMs, result -> {
             if (result.status() == DataResult.Status.INVALID) {
                 throw new Violation("ValidRequest", type + " of key " + key + " was invalid: " + result.reason());
             }

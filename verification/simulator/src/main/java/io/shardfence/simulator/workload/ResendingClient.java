@@ -1,5 +1,6 @@
 package io.shardfence.simulator.workload;
 
+import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
@@ -68,16 +69,23 @@ public final class ResendingClient {
         SimulatedClient router = routers.get(routerIndex);
         long id = ++connectionId;
         List<Cancellable> operations = new ArrayList<>(1);
-        // A paused router finds the command and the close together, and runs nothing.
+        Caller caller = new Caller();
+        OperationType sentType = type;
+        // A router that takes the close for a script's half-close lets the write go on.
+        boolean seemsHalfClosed = random.nextBoolean();
         router.process().scheduleUs(0, () -> {
-            if (id == connectionId) {
-                ByteString value = type.isSet() ? recorder.getNextValue() : ByteString.EMPTY;
+            // A paused router finds the command and the close together.
+            if (id != connectionId) {
+                router.client().abandonWrites(caller);
+            }
+            if (id == connectionId || (seemsHalfClosed && !stopped)) {
+                ByteString value = sentType.isSet() ? recorder.getNextValue() : ByteString.EMPTY;
                 operations.add(recorder.executeOperation(
-                        router, type, key, ROUTER_TIMEOUT_MS, result -> onReply(id, value, result)));
+                        router, caller, sentType, key, ROUTER_TIMEOUT_MS, result -> onReply(id, value, result)));
             }
         });
         cluster.getScheduler().scheduleUs(Draws.drawLogUniform(random, 2_000, 3_000_000), () -> {
-            router.process().scheduleUs(0, () -> operations.forEach(Cancellable::cancel));
+            router.process().scheduleUs(0, seemsHalfClosed ? () -> router.client().abandonWrites(caller) : () -> operations.forEach(Cancellable::cancel));
             resendCommand(id, Probe.WRITE_RESENT_AFTER_TIMEOUT);
         });
         if (type != OperationType.GET && Draws.drawChance(random, ROUTER_FAULT_PROBABILITY)) {
