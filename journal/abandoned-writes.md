@@ -67,7 +67,19 @@ TLS, where Netty's BoringSSL engine sends nothing after the client's `close_noti
 | Send a byte, and see whether a reset comes back | RESP has no byte that a client ignores, and a proxy acknowledges in any case. |
 | Send the attempt with a logical time from before the close | Safe, but an idle router has no recent time, so the script would still fail at random. |
 | The JDK's TLS engine, which supports a half-close | Every client would get its slower handshakes on the logic thread. Not measured. |
-| **Chosen:** keep cancelling, and always report it | The error names `QUIT`, an incomplete command gets an error, and TLS gets a reset instead of a clean close. |
+| In 0.4.0: keep cancelling, and always report it | The error names `QUIT`, an incomplete command gets an error, and TLS gets a reset instead of a clean close. |
+
+Users expect such a script to work, so the third option was built after all. At the end of the input the router copies its adopted times, and each later attempt of that connection carries the copy.
+The leader admits it at once or refuses it. The random failures had two causes, and the argument two gaps:
+
+| Problem | Remedy |
+|---|---|
+| An idle router has no time | A new connection makes it ask up to 16 servers, at most every 250 ms. Asking all 400 would cost each router 400 handshakes at its first client. |
+| An idle shard's term began with the script's own write | The leader notes the time when it begins to serve. |
+| A retry has a newer map version than its caller could know | The time must also follow the shard's last commit of a move. |
+| A queued write can get its sequence after the same client's next one | The router refuses it, by a table of 4,096 key hashes. |
+
+Rejected: treating inline commands as a batch, which is deterministic but moves those clients from "no clock" to the router's clock; and an urgent byte, which a closed socket answers with a reset, but a proxy does not.
 
 ## Evidence
 
