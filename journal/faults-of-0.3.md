@@ -22,5 +22,5 @@ of e40c0ae instead, once each: three servers, 2,000 rows of 4 kB in an ingested 
 | A30 | `SnapshotStreamTest.concurrentStreamsShare…` | Test |
 | A31 | `BatchedRestoreTest.killedRestoreResumes…` | Input: 300,000 rows, syncs of 1 s, `kill -9` and a rerun. It exited 75 with "cannot keep up" after 18 s. Now it ends in 47 s, on a busy machine. |
 | A32 | `ClockStepTest` | Test |
-| A33 | `SilentServerTest` | @A33 |
-| A34 | `RespHalfCloseTest` | @A34 |
+| A33 | `SilentServerTest` | Test: writes took [up to 2.7 s](failure-detection.md#servers-learn-no-gaps). On real processes the input gave 8 `UNKNOWN`. |
+| A34 | `RespHalfCloseTest` | Test, for TLS and an incomplete command. Input: none of 60 scripts got `OK` from an idle cluster. Now all 60 do. |

@@ -1,18 +1,18 @@
 package io.shardfence.cli.data;
 
-import io.shardfence.protocol.Restores;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.nio.file.Files;
-import io.shardfence.cli.fixture.Cli;
-import io.shardfence.cli.fixture.FaultyDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Restores;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +43,9 @@ class BatchedRestoreTest {
     /** The second run compares each loaded row, which is more than the client may queue for so slow a server. */
     @Test
     void killedRestoreResumesOnAServerThatCannotKeepUp(@TempDir Path directory) throws Exception {
-        Map<String, String> rows = IntStream.range(0, 30_000).boxed().collect(Collectors.toMap(index -> "key" + index, index -> "value".repeat(4)));
+        Map<String, String> rows = IntStream.range(0, 30_000)
+                .boxed()
+                .collect(Collectors.toMap(index -> "key" + index, index -> "value".repeat(4)));
         TestRows.writeRows(source, rows);
         source.runJson(0, "backup", "--output", directory.toString());
         FaultyDisk disk = new FaultyDisk(target);
@@ -51,15 +53,19 @@ class BatchedRestoreTest {
         disk.startNodes().expectExitCode(0);
         disk.hangLargeSyncs();
         Process restore = new ProcessBuilder(
-                        Cli.writeExecutable(target.getDirectory().resolve("bin")).toString(),
+                        Cli.writeExecutable(target.getDirectory().resolve("bin"))
+                                .toString(),
                         "restore",
                         directory.toString(),
                         "--cluster",
                         target.getLocalCluster().getClusterFilePath().toString())
                 .start();
-        TestCluster.waitUntil("rows are in the log", () -> Files.size(target.findLargestFile("server-1", "log", ".log")) > FaultyDisk.MAX_SYNCED_FILE_BYTES);
+        TestCluster.waitUntil(
+                "rows are in the log",
+                () -> Files.size(target.findLargestFile("server-1", "log", ".log")) > FaultyDisk.MAX_SYNCED_FILE_BYTES);
         restore.destroyForcibly().waitFor();
-        assertThat(Restores.isUnfinished(target.getAdmin().getStatus().getRestore())).isTrue();
+        assertThat(Restores.isUnfinished(target.getAdmin().getStatus().getRestore()))
+                .isTrue();
         disk.slowSyncs();
 
         target.runJson(0, "restore", directory.toString());

@@ -42,7 +42,9 @@ class RespHalfCloseTest {
             try (Socket socket = new Socket(
                     cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
                 socket.getOutputStream().write("AUTH password\nEXISTS key\n".getBytes(US_ASCII));
-                assertThat(socket.getInputStream().readNBytes(9)).asString(US_ASCII).isEqualTo("+OK\r\n:0\r\n");
+                assertThat(socket.getInputStream().readNBytes(9))
+                        .asString(US_ASCII)
+                        .isEqualTo("+OK\r\n:0\r\n");
 
                 socket.getOutputStream().write("SET key value\nDEL key\n".getBytes(US_ASCII));
                 socket.shutdownOutput();

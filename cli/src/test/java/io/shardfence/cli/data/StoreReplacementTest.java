@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +53,8 @@ class StoreReplacementTest {
         TestCluster.waitUntil(
                 "server-2 waits for its peers",
                 () -> cluster.getAdmin().getStatus().getWaitingGroupsCount() == 2);
-        Path keptSegment = cluster.getDataDirectory("server-2").resolve("damaged/log").resolve(segment.getFileName());
+        Path keptSegment =
+                cluster.getDataDirectory("server-2").resolve("damaged/log").resolve(segment.getFileName());
         assertThat(keptSegment).content(ISO_8859_1).contains(rows.get("key7"));
         List.of("server-1", "server-3").forEach(cluster.getLocalCluster()::startNode);
         TestCluster.waitUntil("the damaged log is deleted", () -> !Files.exists(keptSegment));
@@ -85,7 +83,8 @@ class StoreReplacementTest {
                 "server-2 leads shard 1",
                 () -> cluster.getAdmin().getShards().getShards(1).getLeader().equals("server-2"));
         TestCluster.waitUntil(
-                "the rows are flushed", () -> Files.size(cluster.findLargestFile("server-2", "state", ".sst")) > 200_000);
+                "the rows are flushed",
+                () -> Files.size(cluster.findLargestFile("server-2", "state", ".sst")) > 200_000);
         Path table = cluster.findLargestFile("server-2", "state", ".sst");
         // The second half of the file has the rows of shard 1, which this server leads.
         FaultyDisk.flipByte(table, Files.size(table) * 3 / 4);
@@ -120,5 +119,4 @@ class StoreReplacementTest {
         TestCluster.waitUntil(
                 node + " logs: " + text, () -> cluster.readLog(node).contains(text));
     }
-
 }

@@ -1,8 +1,8 @@
 package io.shardfence.routing;
 
-import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Lets the writes of a caller that may have given up go on, unless a later write of their key has begun. The shard's leader

@@ -1,7 +1,5 @@
 package io.shardfence.routing;
 
-import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.NodeInfo;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
@@ -13,6 +11,8 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ListChunks;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
@@ -81,7 +81,12 @@ public final class ClusterClient implements Endpoint {
 
     /** As the overload without {@code caller}, for use with {@link #abandonWrites}. */
     public Cancellable execute(
-            Caller caller, OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
+            Caller caller,
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            long timeoutMs,
+            Consumer<DataResult> callback) {
         return operations.execute(caller, kind, key, value, 0, timeoutMs, callback);
     }
 
@@ -106,8 +111,14 @@ public final class ClusterClient implements Endpoint {
     /** As a GET, but the result is {@link DataResult#NO_REPLY_SPACE} unless the value fits {@code maxValueBytes}. */
     public Cancellable readValue(ByteString key, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
         int limitBytes = maxValueBytes < Limits.MAX_VALUE_BYTES ? maxValueBytes : 0;
-        return operations.execute(defaultCaller,
-                OperationKind.OPERATION_KIND_GET, key, ByteString.EMPTY, limitBytes, timeoutMs, callback);
+        return operations.execute(
+                defaultCaller,
+                OperationKind.OPERATION_KIND_GET,
+                key,
+                ByteString.EMPTY,
+                limitBytes,
+                timeoutMs,
+                callback);
     }
 
     /**

@@ -44,7 +44,8 @@ final class DataOperations {
     private static final int MAX_OVERLOAD_RETRIES = 3;
     private static final long OVERLOAD_BACKOFF_MS = 20;
     private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
-    private static final String OVERTAKEN_CAUSE = "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
+    private static final String OVERTAKEN_CAUSE =
+            "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
     private static final DataResult SHED_RESULT =
             DataResult.createFailure(Status.OVERLOADED, "the key's server cannot keep up");
 
@@ -281,8 +282,7 @@ final class DataOperations {
         }
         batcher.addOperation(
                 node,
-                attempt
-                        .setShard(shard)
+                attempt.setShard(shard)
                         .setKind(operation.kind)
                         .setKey(operation.key)
                         .setValue(operation.value)

@@ -1,6 +1,5 @@
 package io.shardfence.routing;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Environment;
@@ -10,6 +9,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.WriteId;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
 /** Collects the operations of one event loop turn into one message per server. */

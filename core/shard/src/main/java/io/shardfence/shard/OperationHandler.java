@@ -164,7 +164,8 @@ final class OperationHandler {
         updateGuardTimes();
         LateWriteGuard guard = server.replies().getWriteGuard();
         if (pending.operation().hasAbandonmentTime()) {
-            guard.admitAbandonedWrite(pending, Math.max(termStartTime, mapChangeTime), passed -> addWrite(passed, term));
+            guard.admitAbandonedWrite(
+                    pending, Math.max(termStartTime, mapChangeTime), passed -> addWrite(passed, term));
         } else {
             guard.admitWrite(pending, termStartTime, passed -> addWrite(passed, term));
         }

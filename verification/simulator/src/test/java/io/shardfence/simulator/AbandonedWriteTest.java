@@ -1,8 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.fakes.Commands;
-import io.shardfence.routing.Caller;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_DELETE;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_GET;
 import static io.shardfence.protocol.wire.OperationKind.OPERATION_KIND_SET;
@@ -11,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
+import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.routing.Caller;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedClient;
@@ -102,9 +102,11 @@ class AbandonedWriteTest {
         Caller caller = abandonCaller(router);
         expectNextWriteToSurvive(otherRouter);
 
-        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(recipient)), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.requireOutcome(
+                Commands.createReshard("job", "0%..100%", List.of(recipient)), OutcomeStatus.OUTCOME_STATUS_OK);
         simulation.requireOutcome(Commands.createStart("start"), OutcomeStatus.OUTCOME_STATUS_OK);
-        simulation.waitUntil("the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        simulation.waitUntil(
+                "the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
 
         assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
     }

@@ -1,11 +1,11 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.routing.Caller;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.QueryResult;
 import java.util.function.Consumer;
@@ -16,8 +16,13 @@ interface Keyspace {
     long TIMEOUT_MS = Long.getLong("shardfence.resp.timeoutMs", 1_800);
 
     /** Pending operations take effect in any order, except unconditional SETs of one key, which keep theirs. A GET may end with {@link DataResult#NO_REPLY_SPACE} if {@code maxValueBytes} is below the limit of a value. */
-    Cancellable execute(Caller caller,
-            OperationKind kind, ByteString key, ByteString value, int maxValueBytes, Consumer<DataResult> callback);
+    Cancellable execute(
+            Caller caller,
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            int maxValueBytes,
+            Consumer<DataResult> callback);
 
     /** See {@link ClusterClient#abandonWrites}. */
     void abandonWrites(Caller caller);
@@ -29,7 +34,8 @@ interface Keyspace {
     static Keyspace create(ClusterClient client) {
         return new Keyspace() {
             @Override
-            public Cancellable execute(Caller caller,
+            public Cancellable execute(
+                    Caller caller,
                     OperationKind kind,
                     ByteString key,
                     ByteString value,

@@ -1,12 +1,12 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.Caller;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Comparator;

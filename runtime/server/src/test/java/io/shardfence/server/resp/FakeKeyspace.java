@@ -1,6 +1,5 @@
 package io.shardfence.server.resp;
 
-import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
@@ -10,6 +9,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.routing.Caller;
 import io.shardfence.routing.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,8 +40,13 @@ final class FakeKeyspace implements Keyspace {
     }
 
     @Override
-    public Cancellable execute(Caller caller,
-            OperationKind kind, ByteString key, ByteString value, int maxValueBytes, Consumer<DataResult> callback) {
+    public Cancellable execute(
+            Caller caller,
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            int maxValueBytes,
+            Consumer<DataResult> callback) {
         long sequence = ++lastSequence;
         pending.add(() -> {
             DataResult result = applyOperation(kind, key, value, sequence);

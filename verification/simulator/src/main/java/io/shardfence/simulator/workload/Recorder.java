@@ -1,6 +1,5 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.CommandAttempt;
 import io.shardfence.checker.CommandOutcome;
@@ -15,6 +14,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.recording.Observations;
+import io.shardfence.routing.Caller;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.Violation;
@@ -84,7 +84,12 @@ public final class Recorder {
     }
 
     Cancellable executeOperation(
-            SimulatedClient client, Caller caller, OperationType type, int key, long timeoutMs, Consumer<DataResult> callback) {
+            SimulatedClient client,
+            Caller caller,
+            OperationType type,
+            int key,
+            long timeoutMs,
+            Consumer<DataResult> callback) {
         OperationKind kind = Observations.toOperationKind(type);
         long valueId = ++lastId;
         ByteString value = type.isSet() ? KeySpace.encodeValue(valueId) : ByteString.EMPTY;

@@ -1,10 +1,10 @@
 package io.shardfence.simulator.workload;
 
-import io.shardfence.routing.Caller;
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
+import io.shardfence.routing.Caller;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
@@ -85,7 +85,12 @@ public final class ResendingClient {
             }
         });
         cluster.getScheduler().scheduleUs(Draws.drawLogUniform(random, 2_000, 3_000_000), () -> {
-            router.process().scheduleUs(0, seemsHalfClosed ? () -> router.client().abandonWrites(caller) : () -> operations.forEach(Cancellable::cancel));
+            router.process()
+                    .scheduleUs(
+                            0,
+                            seemsHalfClosed
+                                    ? () -> router.client().abandonWrites(caller)
+                                    : () -> operations.forEach(Cancellable::cancel));
             resendCommand(id, Probe.WRITE_RESENT_AFTER_TIMEOUT);
         });
         if (type != OperationType.GET && Draws.drawChance(random, ROUTER_FAULT_PROBABILITY)) {
