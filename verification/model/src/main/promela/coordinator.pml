@@ -22,8 +22,10 @@ inline updateDerivedState() {
   FOR_EACH(eachCopy, copyCount) {
     copiedChunks = copiedChunks | (copies[eachCopy].phase == OPEN -> copies[eachCopy].chunks : 0)
   }
+  committedMoveCount = 0;
   receiptedChunks = 0;
   FOR_EACH(eachMove, moveCount) {
+    committedMoveCount = committedMoveCount + (moves[eachMove].phase == COMMITTED);
     if
     :: moves[eachMove].phase != ENDED -> movingChunks = movingChunks | copyOf(eachMove).chunks
     :: else
@@ -228,6 +230,17 @@ inline CommitJob(j) {
     :: else
     fi
   }
+  skip
+}
+
+/* ---- Splits. CHUNK_SET has a bit for each chunk of the final count; split.pml models the indexes. ---- */
+
+#define canSplit (holdCount == 0 && reservedChunks == 0 && committedMoveCount == 0)
+inline Split() {
+  printf("STEP Split\n");
+  markGoal(SplitEndsPreparedMove, receiptedChunks != 0);
+  FOR_EACH(eachMove, moveCount) { moves[eachMove].phase = ENDED }
+  FOR_EACH(eachCopy, copyCount) { copies[eachCopy].phase = ENDED }
   skip
 }
 

@@ -64,6 +64,7 @@ proctype Leader() {
          markGoal(JobCommits, moveCount >= chunkCount);
          markGoal(JobResumesAfterStop, moveCount > copyCount && commands[0].outcome == ok);
          CommitJob(THE_JOB))
+  :: ACTION(hasBalancer && canSplit, Split())
   :: ACTION(isSteppingUp, FinishStepUp())
   od
 }

@@ -17,7 +17,7 @@ mtype = {
 mtype = {
   InheritedMoveCommits, WrittenChunkMoves, JobCommits, JobResumesAfterStop, AbortEndsJob,
   AbortDrainsMove, StopDrainsMove, StartRejectsStop, BackupCompletes, StaleDirectiveIsRefused,
-  KeptCopyCommits
+  KeptCopyCommits, SplitEndsPreparedMove
 };
 
 mtype = {

@@ -52,6 +52,7 @@ CommandRecord commands[COMMANDS];
 /* Functions of the other variables, cached by updateDerivedState because guards cannot loop. */
 NUMBER holdCount;
 NUMBER drainingCount;
+NUMBER committedMoveCount;
 CHUNK_SET movingChunks;    /* chunks of open and of committed, unclosed moves */
 CHUNK_SET copiedChunks;    /* chunks of uncommitted copies, with or without a move */
 CHUNK_SET reservedChunks;  /* ranges of running reshards */

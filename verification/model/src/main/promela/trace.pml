@@ -123,6 +123,7 @@ inline applyCoordinatorEvent() {
      findMisplacedChunks(C, D);
      BeginJob(A, B, C, accumulator)
   :: EVENT(CommitJob) -> require(canCommitJob(A)); CommitJob(A)
+  :: EVENT(Split) -> require(canSplit); Split()
   :: EVENT(Stop) -> require(canStop(A)); Stop(A)
   :: EVENT(Start) ->
      require(canStart(A));

@@ -44,6 +44,10 @@ public final class BalancerCommand extends CommandGroup {
                     "Rate per server:  " + Sizes.formatRate(settings.getServerBytesPerSecond()),
                     "Latency budget:   " + LatencyBudgets.formatBudget(settings.getLatencyBudgetUs()),
                     "Windows:          " + Text.escapeUnprintable(windows),
+                    "Split size:       "
+                            + (settings.getSplitChunkBytes() == 0
+                                    ? "unlimited"
+                                    : Sizes.formatBytes(settings.getSplitChunkBytes())),
                     "Repair timeout:   " + Durations.formatMillis(settings.getRepairTimeoutMs()),
                     "Stop grace:       " + Durations.formatMillis(settings.getStopGraceMs()));
         }
@@ -91,6 +95,14 @@ public final class BalancerCommand extends CommandGroup {
                 description = "How long a stop may wait for nearly finished moves, from 0ms to 1s.")
         private @Nullable Duration stopGrace;
 
+        @Option(
+                names = "--split-size",
+                paramLabel = "SIZE",
+                converter = Sizes.ByteCount.class,
+                description =
+                        "The mean chunk size above which all chunks split, like 96MiB, or 'unlimited' for no splits.")
+        private @Nullable Long splitChunkBytes;
+
         @Override
         protected int runCommand(AdminClient admin) {
             Settings settings = createSettings();
@@ -115,6 +127,9 @@ public final class BalancerCommand extends CommandGroup {
             latencyBudget.findBudgetUs().ifPresent(settings::setLatencyBudgetUs);
             if (repairTimeout != null) {
                 settings.setRepairTimeoutMs(repairTimeout.toMillis());
+            }
+            if (splitChunkBytes != null) {
+                settings.setSplitChunkBytes(splitChunkBytes);
             }
             if (stopGrace != null) {
                 settings.setStopGraceMs(stopGrace.toMillis());

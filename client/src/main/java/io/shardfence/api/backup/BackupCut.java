@@ -58,8 +58,11 @@ public final class BackupCut implements AutoCloseable {
             shards = cut.shards();
             Failures.requireOk(cut.outcome());
             if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {
-                List<String> problems =
-                        BackupChecks.findGapsAndOverlaps(new ChunkSpace(status.getChunkCount()), shards);
+                ChunkSpace space = new ChunkSpace(cut.shards().stream()
+                        .mapToInt(ShardCut::getChunkCount)
+                        .reduce(status.getChunkCount(), Math::max));
+                shards = cut.refineShards(space);
+                List<String> problems = BackupChecks.findGapsAndOverlaps(space, shards);
                 if (!problems.isEmpty()) {
                     throw Failures.createRejected("chunks moved during the cut: " + problems.get(0));
                 }
@@ -79,7 +82,7 @@ public final class BackupCut implements AutoCloseable {
                 status.getClusterId(),
                 shard.getShard(),
                 status.getShardCount(),
-                status.getChunkCount(),
+                shard.getChunkCount(),
                 List.of(stopId),
                 status.getMapVersion(),
                 status.getTimeUs(),

@@ -6,8 +6,9 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.StatusQuery;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,14 @@ final class ShardBoundaries {
     private final ChunkSpace space;
     private final BitSet lastChunks = new BitSet();
 
-    private ShardBoundaries(ChunkSpace space) {
-        this.space = space;
+    private ShardBoundaries(List<ShardQueryReply> shards) {
+        space = new ChunkSpace(
+                shards.stream().mapToInt(ShardQueryReply::getChunkCount).max().orElseThrow());
         lastChunks.set(space.chunkCount() - 1);
+        for (ShardQueryReply shard : shards) {
+            space.refineRanges(shard.getChunksList(), shard.getChunkCount())
+                    .forEach(range -> lastChunks.set(range.getEnd() - 1));
+        }
     }
 
     static ShardBoundaries readBoundaries(ShardfenceClient client) throws InterruptedException {
@@ -33,14 +39,12 @@ final class ShardBoundaries {
             throw new AdminException(status.getError());
         }
         int shardCount = status.getStatus().getShardCount();
-        ShardBoundaries boundaries =
-                new ShardBoundaries(new ChunkSpace(status.getStatus().getChunkCount()));
-        for (CompletableFuture<List<ChunkRange>> reply :
-                IntStream.range(0, shardCount).mapToObj(client::listChunks).toList()) {
-            Failures.awaitResult(reply, "list a shard's chunks")
-                    .forEach(range -> boundaries.lastChunks.set(range.getEnd() - 1));
+        List<ShardQueryReply> shards = new ArrayList<>();
+        for (CompletableFuture<ShardQueryReply> reply :
+                IntStream.range(0, shardCount).mapToObj(client::readOwnership).toList()) {
+            shards.add(Failures.awaitResult(reply, "list a shard's chunks"));
         }
-        return boundaries;
+        return new ShardBoundaries(shards);
     }
 
     /** Returns the end of the contiguous positions that have the same owner as {@code position}. */

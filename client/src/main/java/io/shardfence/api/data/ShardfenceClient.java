@@ -135,8 +135,12 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Reads the chunk indexes that {@code shard} itself says it owns, ascending and merged. */
     public CompletableFuture<List<ChunkRange>> listChunks(int shard) {
-        return submitQuery(callback -> client.listChunks(shard, timeoutMs, callback))
-                .thenApply(ShardQueryReply::getChunksList);
+        return readOwnership(shard).thenApply(ShardQueryReply::getChunksList);
+    }
+
+    /** As {@link #listChunks}, with the chunk count to which the indexes refer. A split doubles it. */
+    public CompletableFuture<ShardQueryReply> readOwnership(int shard) {
+        return submitQuery(callback -> client.listChunks(shard, timeoutMs, callback));
     }
 
     /** Reads one replica's own rows, which may be out of date. {@code topology} has the address of {@code node}. */

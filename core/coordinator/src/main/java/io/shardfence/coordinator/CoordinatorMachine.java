@@ -148,6 +148,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
     private void announceTopology() {
         if (state != null && state.getTopology().getVersion() != topologyVersion) {
             topologyVersion = state.getTopology().getVersion();
+            host.reports().setChunkCount(state.getTopology().getChunkCount());
             host.topologyListener().accept(state.getTopology());
             replica.setTargetMembers(Membership.getMembers(state.getTopology(), NodeRole.NODE_ROLE_COORDINATOR), 0);
         }

@@ -1,6 +1,7 @@
 package io.shardfence.protocol;
 
 import io.shardfence.protocol.wire.ChunkRange;
+import java.util.List;
 
 /** Divides the positions into {@code chunkCount} ranges whose sizes differ by at most 1. */
 public record ChunkSpace(int chunkCount) {
@@ -25,6 +26,27 @@ public record ChunkSpace(int chunkCount) {
 
     public long getLastPosition(int chunk) {
         return getFirstPosition(chunk + 1) - 1;
+    }
+
+    /** Returns whether each of {@code coarseChunkCount} chunks consists of whole chunks of this space. */
+    public boolean isRefinementOf(int coarseChunkCount) {
+        return coarseChunkCount > 0 && chunkCount % coarseChunkCount == 0;
+    }
+
+    /** Returns the chunks of this space that have the positions of {@code ranges}, which refer to {@code coarseChunkCount}. */
+    public List<ChunkRange> refineRanges(List<ChunkRange> ranges, int coarseChunkCount) {
+        if (!isRefinementOf(coarseChunkCount)) {
+            throw new IllegalArgumentException(
+                    "chunk count " + chunkCount + " is not a multiple of " + coarseChunkCount);
+        }
+        return ranges.stream()
+                .map(range -> scaleRange(range, chunkCount / coarseChunkCount))
+                .toList();
+    }
+
+    /** Returns the same positions among {@code factor} times as many chunks. */
+    public static ChunkRange scaleRange(ChunkRange range, int factor) {
+        return createRange(range.getStart() * factor, range.getEnd() * factor);
     }
 
     public static ChunkRange createRange(int start, int end) {

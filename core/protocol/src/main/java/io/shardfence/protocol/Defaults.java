@@ -6,5 +6,8 @@ public final class Defaults {
     public static final int MAX_CONCURRENT_MOVES = 250;
     public static final long LATENCY_BUDGET_US = 5_000;
 
+    /** Keeps the mean size of a growing cluster's chunks between 48 and 96 MiB. */
+    public static final long SPLIT_CHUNK_BYTES = 96 << 20;
+
     private Defaults() {}
 }

@@ -11,6 +11,7 @@ public final class Limits {
     public static final int MAX_PIECE_BYTES = 256 << 10;
 
     public static final int MAX_CHUNK_COUNT = 1 << 26;
+    public static final long MIN_SPLIT_CHUNK_BYTES = 1 << 20;
     public static final int MAX_SHARD_COUNT = 1 << 14;
     public static final int MAX_COORDINATOR_COUNT = 9;
     public static final int MAX_CONCURRENT_MOVES = 100_000;

@@ -331,6 +331,7 @@ final class DataOperations {
             }
             case RESULT_CODE_NOT_OWNER -> {
                 int ownerHint = result.hasOwnerShard() ? result.getOwnerShard() : RouteTable.NO_SHARD;
+                routes.observeChunkCount(result.getChunkCount());
                 routes.onNotOwner(operation.position, operation.shard, ownerHint, operation.attempt);
                 retryOperation(operation, "does not own the chunk, and its owner was not found", 0, nowMs);
             }

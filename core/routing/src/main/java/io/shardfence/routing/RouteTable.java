@@ -7,8 +7,10 @@ import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The presumed owner of each chunk. A page begins as the map of version 0 and is corrected by the shards' hints, so a
@@ -32,6 +34,7 @@ final class RouteTable {
     private final AdminRequests admin;
     private final Int2ObjectLinkedOpenHashMap<Page> pages = new Int2ObjectLinkedOpenHashMap<>();
     private ChunkSpace space = new ChunkSpace(1);
+    private Topology knownTopology = Topology.getDefaultInstance();
     private long mapVersion;
     private int fetchCount;
     private long nextRefetchMs = Long.MIN_VALUE;
@@ -71,6 +74,28 @@ final class RouteTable {
 
     void observeMapVersion(long version) {
         mapVersion = Math.max(mapVersion, version);
+    }
+
+    /** Follows a split that a reply or the topology shows, and keeps every route. A hint must not cover more than its chunk. */
+    void observeChunkCount(int chunkCount) {
+        if (chunkCount <= space.chunkCount() || chunkCount % space.chunkCount() != 0) {
+            return;
+        }
+        env.tracer().hitProbe(ClientProbe.ROUTES_SPLIT);
+        int factor = chunkCount / space.chunkCount();
+        List<Page> parents = List.copyOf(pages.values());
+        space = new ChunkSpace(chunkCount);
+        pages.clear();
+        for (Page parent : parents) {
+            ChunkRange chunks = ChunkSpace.scaleRange(parent.chunks, factor);
+            for (int start = chunks.getStart(); start < chunks.getEnd(); start += PAGE_CHUNK_COUNT) {
+                Page page = addPage(start);
+                page.mapVersion = parent.mapVersion;
+                for (int offset = 0; offset < page.owners.length; offset++) {
+                    page.owners[offset] = parent.owners[(start + offset) / factor % PAGE_CHUNK_COUNT];
+                }
+            }
+        }
     }
 
     /** Returns the presumed owner of {@code position}, or {@link #NO_SHARD}. */
@@ -115,30 +140,44 @@ final class RouteTable {
     }
 
     private int getChunk(long position) {
-        int chunkCount = Math.max(1, topology.getTopology().getChunkCount());
-        if (chunkCount != space.chunkCount()) {
-            space = new ChunkSpace(chunkCount);
-            pages.clear();
+        Topology current = topology.getTopology();
+        if (current.getVersion() != knownTopology.getVersion() || knownTopology.getChunkCount() == 0) {
+            adoptTopology(current);
         }
         return space.getChunk(position);
+    }
+
+    private void adoptTopology(Topology next) {
+        // Version 0 comes from a file, whose chunk count may be wrong.
+        if (knownTopology.getVersion() == 0
+                && next.getChunkCount() >> next.getSplitCount() != knownTopology.getChunkCount()) {
+            space = new ChunkSpace(next.getChunkCount());
+            pages.clear();
+        }
+        knownTopology = next;
+        observeChunkCount(next.getChunkCount());
     }
 
     private Page getPage(int chunk) {
         int index = chunk / PAGE_CHUNK_COUNT;
         Page page = pages.get(index);
         if (page == null) {
-            int start = index * PAGE_CHUNK_COUNT;
-            int end = Math.min(space.chunkCount(), start + PAGE_CHUNK_COUNT);
-            page = new Page(ChunkSpace.createRange(start, end));
-            setInitialOwners(page, start, end);
-            pages.put(index, page);
+            page = addPage(index * PAGE_CHUNK_COUNT);
+            setInitialOwners(page, page.chunks.getStart(), page.chunks.getEnd());
         }
         return page;
     }
 
+    private Page addPage(int start) {
+        Page page = new Page(ChunkSpace.createRange(start, Math.min(space.chunkCount(), start + PAGE_CHUNK_COUNT)));
+        pages.put(start / PAGE_CHUNK_COUNT, page);
+        return page;
+    }
+
     private void setInitialOwners(Page page, int start, int end) {
-        for (ShardInfo shard : topology.getTopology().getShardsList()) {
-            ChunkRange chunks = shard.getInitialChunks();
+        int factor = space.chunkCount() / Math.max(1, knownTopology.getChunkCount());
+        for (ShardInfo shard : knownTopology.getShardsList()) {
+            ChunkRange chunks = ChunkSpace.scaleRange(shard.getInitialChunks(), factor);
             page.setOwner(Math.max(start, chunks.getStart()), Math.min(end, chunks.getEnd()), shard.getId());
         }
     }
@@ -158,14 +197,17 @@ final class RouteTable {
         }
         fetchCount++;
         page.nextFetchMs = Long.MAX_VALUE;
+        int chunkCount = space.chunkCount();
         AdminRequest request = AdminRequest.newBuilder()
-                .setRoutePage(RoutePageQuery.newBuilder().setChunks(page.chunks))
+                .setRoutePage(RoutePageQuery.newBuilder().setChunks(page.chunks).setChunkCount(chunkCount))
                 .build();
         admin.sendRequest(request, FETCH_TIMEOUT_MS, reply -> {
             fetchCount--;
             page.nextFetchMs = env.scheduler().getNowMs() + URGENT_FETCH_INTERVAL_MS;
-            if (reply.hasRoutePage()) {
+            if (reply.getRoutePage().getChunkCount() == chunkCount) {
                 installPage(page, reply.getRoutePage());
+            } else {
+                observeChunkCount(reply.getRoutePage().getChunkCount());
             }
         });
     }

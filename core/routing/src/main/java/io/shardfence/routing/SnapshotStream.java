@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
@@ -97,17 +98,21 @@ final class SnapshotStream {
                     "stop " + stopIdsBefore.get(0) + " was released while shard " + shard + " opened its snapshot");
             return;
         }
+        // The shard may not have applied a split yet. It is ahead only of a coordinator that has lost entries.
+        ChunkSpace space =
+                new ChunkSpace(Math.max(status.getChunkCount(), opened.reply().getChunkCount()));
         streamPages(
                 opened,
                 new SnapshotSink.Header(
                         status.getClusterId(),
                         shard,
                         status.getShardCount(),
-                        status.getChunkCount(),
+                        space.chunkCount(),
                         stopIds,
                         status.getMapVersion(),
                         status.getTimeUs(),
-                        opened.reply().getChunksList()));
+                        space.refineRanges(
+                                opened.reply().getChunksList(), opened.reply().getChunkCount())));
     }
 
     private void streamPages(QueryResult opened, SnapshotSink.Header header) {

@@ -205,7 +205,8 @@ final class OperationHandler {
         if (access == Access.WAIT) {
             enqueueOperation(pending);
         } else if (access == Access.REDIRECT) {
-            Result.Builder result = createResult(ResultCode.RESULT_CODE_NOT_OWNER);
+            Result.Builder result = createResult(ResultCode.RESULT_CODE_NOT_OWNER)
+                    .setChunkCount(state.getSpace().chunkCount());
             Extent hint = state.getOwnership().findExtent(row.chunk());
             server.replies().sendResult(pending, hint == null ? result : result.setOwnerShard(hint.owner()));
         }

@@ -49,6 +49,7 @@ final class PinnedCut {
                 .setShard(state.getShard())
                 .setIndex(index)
                 .setRowVersion(rows.getFormat().getVersion())
+                .setChunkCount(state.getSpace().chunkCount())
                 .addAllChunks(rows.getChunks())
                 .build();
     }

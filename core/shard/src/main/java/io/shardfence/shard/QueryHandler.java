@@ -159,6 +159,7 @@ final class QueryHandler {
 
     private ShardQueryReply.Builder listChunks() {
         return createReply(ResultCode.RESULT_CODE_OK)
+                .setChunkCount(state.getSpace().chunkCount())
                 .addAllChunks(state.getOwnership().getOwnedRanges());
     }
 
@@ -198,7 +199,8 @@ final class QueryHandler {
             case WAIT -> respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
             case REDIRECT -> {
                 Extent hint = state.getOwnership().findExtent(start);
-                ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_NOT_OWNER);
+                ShardQueryReply.Builder reply = createReply(ResultCode.RESULT_CODE_NOT_OWNER)
+                        .setChunkCount(state.getSpace().chunkCount());
                 respond.accept(hint == null ? reply : reply.setOwnerShard(hint.owner()));
             }
         }

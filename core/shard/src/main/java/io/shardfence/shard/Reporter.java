@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyReport;
@@ -8,7 +9,6 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
-import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -58,8 +58,7 @@ final class Reporter {
 
     void countOperation(Operation operation) {
         if (hotChunks.takeSample()) {
-            hotChunks.recordSample(
-                    RowAddress.locate(operation.getKey(), state.getSpace()).chunk());
+            hotChunks.recordSample(state.getSpace(), Positions.hashKey(operation.getKey()));
         }
     }
 
@@ -86,7 +85,8 @@ final class Reporter {
             nextBroadcastMs =
                     lastReportMs + BROADCAST_INTERVAL_MS - server.env().random().nextLong(BROADCAST_INTERVAL_MS / 5);
             builder.setChunkSizes(state.getSamples().computeSizes().toBuilder()
-                    .addAllHottestChunks(hotChunks.collectHottest(lastReportMs))
+                    .setChunkCount(state.getFence().getChunkCount())
+                    .addAllHottestChunks(hotChunks.collectHottest(state.getSpace(), lastReportMs))
                     .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion);

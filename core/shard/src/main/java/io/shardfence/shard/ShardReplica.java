@@ -19,6 +19,7 @@ import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
+import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.DirectiveActions;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
@@ -48,6 +49,7 @@ final class ShardReplica implements StateMachine {
     private final CopyReceiver receiver;
     private final CopySenders senders;
     private final Reporter reporter;
+    private final ChunkMeasurer measurer;
     private final ScrubReader scrubReader;
     private final ScrubDriver scrubDriver;
     private Directive lastProposedDirective = Directive.getDefaultInstance();
@@ -72,6 +74,7 @@ final class ShardReplica implements StateMachine {
         incomingCopies = new IncomingCopies(server, state, store, replica, tables);
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
         reporter = new Reporter(server, state, replica, senders::find);
+        measurer = new ChunkMeasurer(server, state, proposals);
         scrubReader = new ScrubReader(server, state);
         scrubDriver = new ScrubDriver(server, state, replica, proposals, scrubReader);
     }
@@ -114,6 +117,7 @@ final class ShardReplica implements StateMachine {
             }
             case COPY -> incomingCopies.applyRequest(index, entry.getCopy());
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
+            case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
             case SCRUB_STEP, SCRUB_RESULT -> true;
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
@@ -275,6 +279,7 @@ final class ShardReplica implements StateMachine {
             retryDelayedWrites();
             reporter.onTick(nowMs);
             scrubDriver.onTick(nowMs);
+            measurer.startIfIdle();
         }
     }
 
@@ -311,6 +316,7 @@ final class ShardReplica implements StateMachine {
         lastProposedDirective = Directive.getDefaultInstance();
         proposals.abandonAll();
         scrubDriver.abandonStep();
+        measurer.cancelMeasurement();
         senders.closeAll();
         operations.abortStoreReads();
         operations.retryWaiting();
@@ -323,6 +329,7 @@ final class ShardReplica implements StateMachine {
         snapshots.closeAll();
         cuts.closeCuts();
         scrubReader.cancelStep();
+        measurer.cancelMeasurement();
     }
 
     private void retryDelayedWrites() {

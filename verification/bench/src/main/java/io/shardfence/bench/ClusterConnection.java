@@ -34,8 +34,10 @@ final class ClusterConnection implements DataConnection, ControlConnection {
     }
 
     @Override
-    public CompletableFuture<List<PositionRange>> listPositions(int shard, ChunkSpace chunks) {
-        return client.listChunks(shard).thenApply(ranges -> Observations.toPositionRanges(chunks, ranges));
+    public CompletableFuture<List<PositionRange>> listPositions(int shard) {
+        return client.readOwnership(shard)
+                .thenApply(reply ->
+                        Observations.toPositionRanges(new ChunkSpace(reply.getChunkCount()), reply.getChunksList()));
     }
 
     ShardfenceClient getClient() {

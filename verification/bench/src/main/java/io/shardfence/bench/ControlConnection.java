@@ -1,7 +1,6 @@
 package io.shardfence.bench;
 
 import io.shardfence.checker.PositionRange;
-import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -26,7 +25,7 @@ interface ControlConnection extends AutoCloseable {
     CompletableFuture<AdminReply> sendRequestAsync(AdminRequest request);
 
     /** Asks {@code shard} itself which positions it owns. */
-    CompletableFuture<List<PositionRange>> listPositions(int shard, ChunkSpace chunks);
+    CompletableFuture<List<PositionRange>> listPositions(int shard);
 
     @Override
     void close();

@@ -2,7 +2,6 @@ package io.shardfence.bench;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.checker.PositionRange;
-import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import java.util.List;
@@ -27,7 +26,7 @@ final class HttpControlConnection implements ControlConnection {
     }
 
     @Override
-    public CompletableFuture<List<PositionRange>> listPositions(int shard, ChunkSpace chunks) {
+    public CompletableFuture<List<PositionRange>> listPositions(int shard) {
         return CompletableFuture.supplyAsync(
                 () -> admin.getShardChunks(shard, true).getChunksList().stream()
                         .map(range -> new PositionRange(range.getStart(), range.getEnd()))

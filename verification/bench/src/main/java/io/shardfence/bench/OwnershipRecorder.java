@@ -4,6 +4,7 @@ import io.shardfence.checker.MapObservation;
 import io.shardfence.checker.OwnedRange;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.RoutePage;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.recording.Observations;
@@ -29,8 +30,7 @@ record OwnershipRecorder(RunContext run) {
 
     private CompletableFuture<Boolean> readShard(int shard) {
         long invokeNs = RunClock.getNowNs();
-        ChunkSpace chunks = new ChunkSpace(run.topology().getChunkCount());
-        return run.control().listPositions(shard, chunks).handle((ranges, error) -> {
+        return run.control().listPositions(shard).handle((ranges, error) -> {
             if (error == null) {
                 run.history().recordShardOwnership(shard, invokeNs, RunClock.getNowNs(), ranges);
             }
@@ -41,7 +41,7 @@ record OwnershipRecorder(RunContext run) {
     /** Records the current map and then every change since version 0. Returns how often a large chunk moved. */
     long readMapAndHistory() {
         run.history().recordInitialMap(Observations.toInitialMap(run.topology()));
-        int chunkCount = run.topology().getChunkCount();
+        int chunkCount = run.control().getStatus().getChunkCount();
         IntStream.rangeClosed(0, (chunkCount - 1) / ROUTE_PAGE_CHUNKS)
                 .parallel()
                 .map(page -> page * ROUTE_PAGE_CHUNKS)
@@ -58,8 +58,9 @@ record OwnershipRecorder(RunContext run) {
         List<OwnedRange> ranges = new ArrayList<>();
         int chunk = startChunk;
         for (int index = 0; index < page.getOwnersCount(); index++) {
-            ranges.add(
-                    new OwnedRange(run.toPositions(chunk, chunk + page.getRunLengths(index)), page.getOwners(index)));
+            ChunkRange chunks = ChunkSpace.createRange(chunk, chunk + page.getRunLengths(index));
+            ranges.add(new OwnedRange(
+                    Observations.toPositionRange(new ChunkSpace(page.getChunkCount()), chunks), page.getOwners(index)));
             chunk += page.getRunLengths(index);
         }
         if (chunk != endChunk) {

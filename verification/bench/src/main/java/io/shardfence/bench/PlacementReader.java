@@ -34,9 +34,10 @@ final class PlacementReader {
                                 shards.get(change.getFrom()).getReplicasList(),
                                 shards.get(change.getTo()).getReplicasList())));
         List<ShardSummary> current = run.control().getShards();
+        int chunkCount = shards.stream().mapToInt(ShardSummary::getChunkCount).sum();
         Map<String, Double> fractions = new TreeMap<>();
         for (ShardSummary shard : shards) {
-            double fraction = (double) shard.getChunkCount() / run.topology().getChunkCount();
+            double fraction = (double) shard.getChunkCount() / chunkCount;
             List<String> before = shard.getReplicasList();
             List<String> after = current.get(shard.getShard()).getReplicasList();
             before.forEach(server -> fractions.merge(server, fraction, Double::sum));

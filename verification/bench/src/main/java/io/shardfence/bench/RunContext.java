@@ -2,15 +2,11 @@ package io.shardfence.bench;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.checker.History;
-import io.shardfence.checker.PositionRange;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
-import io.shardfence.protocol.ChunkSpace;
-import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.Topology;
-import io.shardfence.recording.Observations;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -60,14 +56,5 @@ record RunContext(
         return file.getNodes(NodeEntry.Role.SERVER).stream()
                 .filter(server -> members.contains(server.name()))
                 .toList();
-    }
-
-    List<PositionRange> toPositions(List<ChunkRange> ranges) {
-        return Observations.toPositionRanges(new ChunkSpace(topology.getChunkCount()), ranges);
-    }
-
-    PositionRange toPositions(int startChunk, int endChunk) {
-        ChunkSpace chunks = new ChunkSpace(topology.getChunkCount());
-        return Observations.toPositionRange(chunks, ChunkSpace.createRange(startChunk, endChunk));
     }
 }

@@ -1,8 +1,10 @@
 package io.shardfence.bench;
 
 import io.shardfence.checker.SnapshotObservation;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.recording.Observations;
 import io.shardfence.routing.SnapshotSink;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -94,7 +96,7 @@ record SnapshotRecorder(RunContext run) {
                             opened.mapVersion(),
                             invokeNs,
                             openedNs,
-                            run.toPositions(opened.chunks()),
+                            Observations.toPositionRanges(new ChunkSpace(opened.chunkCount()), opened.chunks()),
                             keys,
                             values));
             onEnd.accept(Optional.empty());

@@ -61,6 +61,7 @@ enum Bounds {
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),
+    TWO_SPLITS(Specification.SPLIT, "maxMoves = 2"),
 
     DEEP_THREE_MOVES(PROTOCOL_WITH_THREE_MOVES, "maxTerm = 3; maxDelayedDirectives = 0"),
     DEEP_THREE_TERMS(PROTOCOL, "maxTerm = 3"),
@@ -75,6 +76,7 @@ enum Bounds {
     DEEP_TOKEN_AND_REVOCATION(
             RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; shutsDownCleanly = true; maxTerm = 2; maxCampaigns = 1"),
     DEEP_LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 1; maxIndex = 3; maxCrashes = 0"),
+    DEEP_SPLITS(Specification.SPLIT, "maxMoves = 3"),
     DEEP_FILES(TABLES, "missedFileCount = 1; crashCount = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),
     DEEP_FIVE_VOTERS(RECOVERY_WITH_FIVE_NODES, "initialVoters = 31; maxTerm = 2; maxCampaigns = 1; lowersFloor = true");

@@ -25,6 +25,10 @@ enum Goal {
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
     RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
+    SPLIT_ENDS_PREPARED_MOVE(Bounds.CONCURRENT_MOVES, "SplitEndsPreparedMove"),
+    WRITTEN_QUARTER_MOVES(Bounds.TWO_SPLITS, "WrittenQuarterMoves"),
+    SHARD_SKIPS_SPLIT(Bounds.TWO_SPLITS, "ShardSkipsSplit"),
+    SNAPSHOT_PRECEDES_SPLIT(Bounds.TWO_SPLITS, "SnapshotPrecedesSplit"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
     // These two show that RollbackIsFenced needs each of its exceptions.
     ELECTION_HIDES_ROLLBACK(Bounds.LOST_ENTRIES, "ElectionHidesRollback"),

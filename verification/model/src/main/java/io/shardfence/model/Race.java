@@ -105,6 +105,20 @@ public enum Race implements KnownRace {
     EARLY_CONFIRMATION(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A shard confirms its cut before all have cut."),
     DEPOSED_LEADER_CONFIRMS(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed from stale state."),
     UPLOAD_IGNORES_INDEX(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A replica uploads whichever cut it has."),
+    SPLIT_KEEPS_COPIES(Bounds.TWO_SPLITS, "SplitKeepsOwners", "A copy outlives a split, with its former chunk index."),
+    SPLIT_BEFORE_CLOSE(
+            Bounds.TWO_SPLITS, "SplitKeepsOwners", "A split does not wait until committed moves are closed."),
+    SPLIT_UNDER_HOLD(Bounds.TWO_SPLITS, "SnapshotsMatchOwners", "A hold does not bar a split."),
+    SNAPSHOT_IGNORES_LAG(
+            Bounds.TWO_SPLITS,
+            "SnapshotsMatchOwners",
+            "A shard's chunk indexes are read with the coordinator's chunk count."),
+    STALE_INDEX_OPENS_MOVE(
+            Bounds.TWO_SPLITS, "MoveTakesChosenPositions", "A move that was proposed before a split opens after it."),
+    RECORD_FOLLOWS_ONE_HALF(
+            Bounds.TWO_SPLITS,
+            "RetriedWriteAppliesOnce",
+            "A write record travels only with the first half of its chunk."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
     UNVERSIONED_BEGIN(

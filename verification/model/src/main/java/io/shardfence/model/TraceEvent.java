@@ -36,6 +36,7 @@ public record TraceEvent(Kind kind, List<Integer> arguments) {
         CLOSE_MOVE("CloseMove", "move"),
         BEGIN_JOB("BeginJob", "job atomic range target_shards"),
         COMMIT_JOB("CommitJob", "job"),
+        SPLIT("Split", "chunk_count"),
         STOP("Stop", "command"),
         START("Start", "command"),
         ABORT("Abort", "command job"),

@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.shard.ShardView;
+import io.shardfence.shard.state.ChunkMeasurement;
 import io.shardfence.shard.state.ShardState;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.cluster.Timeline;
@@ -102,6 +103,12 @@ public final class Quiescence {
                     + state.getCopies().getAll().stream()
                             .map(copy -> copy.getId() + " " + copy.getState())
                             .toList();
+        }
+        if (state.isInitialized() && state.getSpace().chunkCount() != topology.getChunkCount()) {
+            return "has not applied a split";
+        }
+        if (ChunkMeasurement.findNextChunk(state, 0) >= 0) {
+            return "has not measured chunk " + ChunkMeasurement.findNextChunk(state, 0);
         }
         RoaringBitmap difference = RoaringBitmap.xor(
                 ChunkSets.fromRanges(state.getOwnership().getOwnedRanges()),

@@ -17,12 +17,15 @@ import io.shardfence.simulator.workload.DataWorkload;
 import io.shardfence.simulator.workload.NodeProvisioner;
 import io.shardfence.simulator.workload.OperatorWorkload;
 import io.shardfence.simulator.workload.OverloadWorkload;
+import io.shardfence.simulator.workload.SplitWorkload;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: a drawn cluster, workload and fault mix, then the liveness phase, then the history checker. */
 public final class SeededRun {
-    private static final int MAX_CHUNK_COUNT = 80;
+    private static final int MAX_INITIAL_CHUNK_COUNT = 80;
+    private static final int MAX_CHUNK_COUNT = 2 * MAX_INITIAL_CHUNK_COUNT;
     /** Stretches a run so that its faults outlast the product's longest timeouts. */
     private static final int SLOW_TIME_SCALE = 10;
 
@@ -38,23 +41,31 @@ public final class SeededRun {
     /** One seed of this many takes backups beside the ordinary workload. */
     static final int BACKUP_SEED_INTERVAL = 3;
 
+    /** Without a race, one seed of this many splits its chunks. */
+    private static final int SPLIT_SEED_INTERVAL = 2;
+
     private static final long COPY_OUTAGE_MS = 12_000;
     private static final long LIVENESS_OPERATION_INTERVAL_MS = 100;
 
     private final long seed;
     private final RandomGenerator random;
     private final Simulation simulation;
+    private final @Nullable SplitWorkload splits;
 
     public SeededRun(long seed, RuleSet rules) {
         this(seed, rules, MAX_CHUNK_COUNT);
     }
 
-    /** {@code maxChunkCount} is at least 6. */
+    /** {@code maxChunkCount} is at least 6, and also bounds the splits. */
     public SeededRun(long seed, RuleSet rules, int maxChunkCount) {
         this.seed = seed;
         random = new SplittableRandom(~seed);
-        ClusterShape shape = ClusterShape.drawShape(random, maxChunkCount);
-        simulation = new Simulation(seed, shape, rules, (int) Draws.drawLogUniform(random, 8, 100));
+        ClusterShape shape = ClusterShape.drawShape(random, Math.min(MAX_INITIAL_CHUNK_COUNT, maxChunkCount));
+        splits = seed % SPLIT_SEED_INTERVAL == 0 && rules.equals(RuleSet.PRODUCTION)
+                ? new SplitWorkload(shape.chunkCount(), maxChunkCount)
+                : null;
+        simulation = new Simulation(
+                seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));
         simulation.getCluster().addObserver(new ScrubInvariant());
     }
 
@@ -95,6 +106,9 @@ public final class SeededRun {
         NetworkFaults networkFaults = new NetworkFaults(cluster, drawLinkProfile());
         int timeScale = Draws.drawChance(random, 0.03) ? SLOW_TIME_SCALE : 1;
         TriggerDetector triggers = new TriggerDetector(cluster);
+        if (splits != null) {
+            splits.scheduleSplits(cluster, triggers);
+        }
         FaultInjector faults = new FaultInjector(cluster, networkFaults, simulation.getOperator(), triggers, timeScale);
         if (Draws.drawChance(random, 0.15)) {
             // The faults and the workload meet a cluster that is still forming.

@@ -56,7 +56,7 @@ public final class Simulation {
         cluster.addObserver(committed);
         cluster.addObserver(new ShardInvariants(committed, cluster.getDamagedCopies()));
         cluster.getNetwork().addFilter(new MembershipInvariant(cluster));
-        recorder = new Recorder(cluster, new KeySpace(keyCount, shape.chunkCount()));
+        recorder = new Recorder(cluster, new KeySpace(keyCount, committed::getChunkCount));
         operator = startOperator();
     }
 

@@ -19,7 +19,8 @@ record BalancerQueries(
     boolean describeBalancer(StatusReply.Builder status) {
         status.setMovesInFlight(opener.getMovesInFlight())
                 .addAllPendingReplicaWork(replicaRepair.describePendingWork())
-                .addAllPendingChunkWork(chunkRepair.describePendingWork());
+                .addAllPendingChunkWork(chunkRepair.describePendingWork())
+                .addAllPendingChunkWork(ChunkSplitter.describePendingWork(context, balancer.isWindowOpen()));
         loads.updateWeights(replicaRepair);
         return describeMoves(status) || status.getPendingReplicaWorkCount() + status.getPendingChunkWorkCount() > 0;
     }

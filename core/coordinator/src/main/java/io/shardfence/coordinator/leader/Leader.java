@@ -32,6 +32,7 @@ public final class Leader implements StateListener {
     private final NodeRemovals removals;
     private final OperationRates operationRates;
     private final HotChunkMover hotChunkMover;
+    private final ChunkSplitter splitter;
     private final MoveOpener opener;
     private final KeptCopies keptCopies;
     private final ProgressMeter balancerMeter;
@@ -71,6 +72,7 @@ public final class Leader implements StateListener {
         operationRates = new OperationRates(context);
         hotChunkMover = new HotChunkMover(context, opener, loads, operationRates);
         topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates);
+        splitter = new ChunkSplitter(context, proposer, operationRates);
         topologyPublisher = new TopologyPublisher(context);
 
         holdExpiry = new HoldExpiry(context, proposer);
@@ -203,6 +205,7 @@ public final class Leader implements StateListener {
         jobs.onTick();
         stopGrace.submitDueCalls();
         if (!stopGrace.isDelaying()) {
+            splitter.proposeSplitIfDue(balancer.isWindowOpen());
             jobs.advanceJobs();
             balancer.openMoves(true);
             if (replicaRepair.isSettled() && balancer.isWindowOpen()) {
@@ -239,6 +242,12 @@ public final class Leader implements StateListener {
     @Override
     public void onDrainEnded() {
         commands.onDrainEnded();
+    }
+
+    @Override
+    public void onChunksSplit() {
+        operationRates.restart();
+        directives.markAllChanged();
     }
 
     @Override

@@ -79,6 +79,7 @@ final class MoveOpener {
         int donor = context.state().map.getOwner(chunk);
         OpenMove open = OpenMove.newBuilder()
                 .setChunk(chunk)
+                .setChunkCount(context.state().getTopology().getChunkCount())
                 .setDonor(donor)
                 .setRecipient(recipient)
                 .setJob(job)

@@ -14,6 +14,7 @@ public final class ShardReports {
 
     private final Scheduler scheduler;
     private final List<Entry> entries = new ArrayList<>();
+    private int chunkCount;
 
     private static final class Entry {
         ShardReport report = ShardReport.getDefaultInstance();
@@ -39,11 +40,19 @@ public final class ShardReports {
         entry.leaderNode = node;
         entry.receivedMs = scheduler.getNowMs();
         if (report.hasChunkSizes()) {
-            entry.sizes = report.getChunkSizes();
+            entry.sizes = omitForeignIndexes(report.getChunkSizes());
             entry.hasSizes = true;
             entry.convergedVersion = report.getConvergedTopologyVersion();
         }
         return true;
+    }
+
+    /** Sets the count to which all chunk indexes in arguments and results refer. */
+    public void setChunkCount(int count) {
+        if (count != chunkCount) {
+            chunkCount = count;
+            entries.forEach(entry -> entry.sizes = omitForeignIndexes(entry.sizes));
+        }
     }
 
     public void onDisconnect(int node) {
@@ -98,7 +107,21 @@ public final class ShardReports {
     }
 
     public long getMaxChunkBytes(int shard) {
-        ChunkSizes sizes = getEntry(shard).sizes;
+        return getMaxChunkBytes(getEntry(shard).sizes);
+    }
+
+    /** A shard and this replica apply a split at different times. In between, one bound stands for all of its chunks. */
+    private ChunkSizes omitForeignIndexes(ChunkSizes sizes) {
+        return sizes.getChunkCount() == chunkCount || sizes.getChunkCount() == 0
+                ? sizes
+                : sizes.toBuilder()
+                        .clearLargestChunks()
+                        .clearHottestChunks()
+                        .setMaxOtherByteCount(getMaxChunkBytes(sizes))
+                        .build();
+    }
+
+    private static long getMaxChunkBytes(ChunkSizes sizes) {
         return sizes.getLargestChunksList().stream()
                 .mapToLong(ChunkSize::getByteCount)
                 .max()

@@ -172,6 +172,13 @@ final class CommandValidator {
         problems.checkRange("stop_grace_ms", settings.getStopGraceMs(), 0, MAX_STOP_GRACE_MS);
         problems.checkRange("server_bytes_per_second", settings.getServerBytesPerSecond(), 0, Long.MAX_VALUE);
         checkLatencyBudget(settings.getLatencyBudgetUs());
+        if (settings.getSplitChunkBytes() != 0) {
+            problems.checkRange(
+                    "split_chunk_bytes, unless it is 0 for no splits,",
+                    settings.getSplitChunkBytes(),
+                    Limits.MIN_SPLIT_CHUNK_BYTES,
+                    Long.MAX_VALUE);
+        }
         DailyWindows schedule = settings.getSchedule();
         problems.checkRange("the number of windows", schedule.getWindowsCount(), 0, MAX_WINDOW_COUNT);
         schedule.getWindowsList().stream()

@@ -22,11 +22,17 @@ final class ReplicaQueries {
         }
         ChunkRange chunks = request.getRoutePage().getChunks();
         int chunkCount = state.map.getSpace().chunkCount();
+        RoutePage.Builder page =
+                RoutePage.newBuilder().setChunkCount(chunkCount).setMapVersion(state.getMapVersion());
+        int requestedCount = request.getRoutePage().getChunkCount();
+        if (requestedCount != 0 && requestedCount != chunkCount) {
+            return reply.setRoutePage(page);
+        }
         if (chunks.getEnd() > chunkCount) {
             return reply.setError(Outcomes.createInvalid(
                     "the page ends at chunk " + chunks.getEnd() + ", but there are " + chunkCount + " chunks"));
         }
-        RoutePage.Builder page = RoutePage.newBuilder().setMapVersion(state.getMapVersion());
+
         state.map.forEachRun(
                 chunks.getStart(),
                 chunks.getEnd(),

@@ -14,15 +14,16 @@ import java.util.BitSet;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The owner of every chunk. Only the pages that differ from the initial ranges are stored. */
+/** The owner of every chunk. Until a split, only the pages that differ from the initial ranges are stored. */
 public final class ChunkMap {
     private static final int PAGE_CHUNK_COUNT = 1024;
 
     private final KeyValueStore store;
-    private final ChunkSpace space;
-    private final short[] owners;
+
     private final BitSet dirtyPages = new BitSet();
     private final List<OwnedChunks> shards = new ArrayList<>();
+    private ChunkSpace space;
+    private short[] owners;
     private long version;
 
     /** The inverse of the map for one shard, derived when the state is opened. */
@@ -51,7 +52,7 @@ public final class ChunkMap {
             ByteBuffer.wrap(value).asShortBuffer().get(owners, start, value.length / Short.BYTES);
             return true;
         });
-        forEachRun(0, owners.length, (start, end, owner) -> addChunks(owner, start, end));
+        indexOwners();
     }
 
     public ChunkSpace getSpace() {
@@ -132,6 +133,18 @@ public final class ChunkMap {
         dirtyPages.set(start / PAGE_CHUNK_COUNT, (end - 1) / PAGE_CHUNK_COUNT + 1);
     }
 
+    void splitChunks() {
+        short[] parents = owners;
+        space = new ChunkSpace(2 * parents.length);
+        owners = new short[2 * parents.length];
+        for (int chunk = 0; chunk < owners.length; chunk++) {
+            owners[chunk] = parents[chunk / 2];
+        }
+        shards.clear();
+        indexOwners();
+        dirtyPages.set(0, (owners.length - 1) / PAGE_CHUNK_COUNT + 1);
+    }
+
     void saveDirtyPages() {
         dirtyPages.stream().forEach(page -> {
             int start = page * PAGE_CHUNK_COUNT;
@@ -141,6 +154,10 @@ public final class ChunkMap {
             store.put(StoreKeys.MAP_PAGE.createKey(page), bytes.array());
         });
         dirtyPages.clear();
+    }
+
+    private void indexOwners() {
+        forEachRun(0, owners.length, (start, end, owner) -> addChunks(owner, start, end));
     }
 
     private void assignOwner(Copy copy) {

@@ -49,6 +49,7 @@ public final class ClusterState implements CoordinatorView {
     public final RestoreActions restores;
     public final BackupActions backups;
     public final NodeActions nodes;
+    public final SplitActions splits;
     public final PlacementRules placementRules;
     public final OwnershipHistory history;
     public final Timeline timeline;
@@ -72,9 +73,10 @@ public final class ClusterState implements CoordinatorView {
         rolledBack = checkpoint.getRolledBack();
         scrubRequestCount = checkpoint.getScrubRequestCount();
         clusterId = checkpoint.getClusterId();
-        // A checkpoint of data directory 2 or 3 has no latency budget.
+        // A checkpoint of data directory 2 or 3 has no latency budget, and one up to 4 no split size.
         settings = Settings.newBuilder()
                 .setLatencyBudgetUs(Defaults.LATENCY_BUDGET_US)
+                .setSplitChunkBytes(Defaults.SPLIT_CHUNK_BYTES)
                 .mergeFrom(checkpoint.getSettings())
                 .build();
         checkpoint.getCopyRatesList().forEach(rate -> copyRates.put(rate.getBottleneck(), rate));
@@ -83,7 +85,7 @@ public final class ClusterState implements CoordinatorView {
         copies = new CopyTable(context, checkpoint);
         jobs = new JobTable(context, checkpoint);
         placementRules = new PlacementRules(map.getSpace(), checkpoint);
-        history = new OwnershipHistory(context.store, map.getSpace());
+        history = new OwnershipHistory(context.store, checkpoint.getTopology());
         timeline = new Timeline(context, checkpoint);
         holds = new HoldActions(this, context, checkpoint);
         commands = new CommandActions(this, context, checkpoint);
@@ -92,6 +94,7 @@ public final class ClusterState implements CoordinatorView {
         moves = new MoveActions(this, context, copies, checkpoint);
         jobActions = new JobActions(this, context);
         nodes = new NodeActions(this, context);
+        splits = new SplitActions(this, context);
     }
 
     /** Returns the state to which the log's first action, which carries {@code spec}, is applied. */
@@ -218,6 +221,7 @@ public final class ClusterState implements CoordinatorView {
             case DROP_COPY -> ActionResult.of(moves.dropCopy(action.getDropCopy()));
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
             case REDEEM_TOKEN -> ActionResult.of(TokenRedemptions.redeemToken(context.store, action.getRedeemToken()));
+            case SPLIT -> ActionResult.of(splits.splitChunks(action.getSplit()));
             case RECORD_TIME -> ActionResult.of(true);
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));

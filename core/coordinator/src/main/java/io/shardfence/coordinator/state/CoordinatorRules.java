@@ -53,6 +53,11 @@ public class CoordinatorRules {
         return true;
     }
 
+    /** No safety rule: a split may be proposed at any time, and the simulator does so. */
+    public boolean exceedsSplitSize(long byteCount, int chunkCount, long splitChunkBytes) {
+        return byteCount / chunkCount > splitChunkBytes;
+    }
+
     /** Cluster time follows the leader's wall clock but always increases. Race: wall-clock-commit-time. */
     public long getNextClusterTimeUs(long previousTimeUs, long wallTimeUs) {
         return Math.max(previousTimeUs + 1, wallTimeUs);

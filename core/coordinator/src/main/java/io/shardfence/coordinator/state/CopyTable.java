@@ -51,6 +51,10 @@ public final class CopyTable {
         return Collections.unmodifiableCollection(copiesByJob.getOrDefault(job, Collections.emptySet()));
     }
 
+    boolean hasCommittedMove() {
+        return !committedMoves.isEmpty();
+    }
+
     public boolean hasBalancerCopy() {
         return balancerCopyCount > 0;
     }

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.ReplicaPlacement;
@@ -94,6 +95,15 @@ public final class Membership {
     void setStatus(int shard, ShardStatus status) {
         publishTopology(topology.toBuilder()
                 .setShards(shard, topology.getShards(shard).toBuilder().setStatus(status)));
+    }
+
+    void splitChunks() {
+        Topology.Builder next = topology.toBuilder()
+                .setChunkCount(2 * topology.getChunkCount())
+                .setSplitCount(topology.getSplitCount() + 1);
+        next.getShardsBuilderList()
+                .forEach(shard -> shard.setInitialChunks(ChunkSpace.scaleRange(shard.getInitialChunks(), 2)));
+        publishTopology(next);
     }
 
     boolean updateTopology(UpdateTopology update) {

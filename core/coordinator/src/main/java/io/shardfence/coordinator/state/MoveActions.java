@@ -102,7 +102,7 @@ final class MoveActions {
             context.traceEffect(effects -> effects.addCommittedMoves(copy.toRecord()));
         }
         movesCommitted += moves.size();
-        state.history.append(mapVersion, context.timeUs, moves);
+        state.history.append(mapVersion, context.timeUs, state.getTopology().getSplitCount(), moves);
         state.timeline.addCommits(moves.size());
     }
 
@@ -202,6 +202,10 @@ final class MoveActions {
     }
 
     private @Nullable Copy createSingleCopy(OpenMove open) {
+        if (open.hasChunkCount() && open.getChunkCount() != state.getTopology().getChunkCount()) {
+            context.tracer.hitProbe(CoordinatorProbe.MOVE_PROPOSED_BEFORE_SPLIT);
+            return null;
+        }
         int chunk = open.getChunk();
         ActiveJob job = state.jobs.findActive(open.getJob());
         ShardStatus donorStatus = job == null ? ShardStatus.SHARD_STATUS_ACTIVE : ShardStatus.SHARD_STATUS_DRAINING;

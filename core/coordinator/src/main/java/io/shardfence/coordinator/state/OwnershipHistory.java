@@ -6,6 +6,7 @@ import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.HistoryPage;
 import io.shardfence.protocol.wire.HistoryReply;
 import io.shardfence.protocol.wire.OwnershipChange;
+import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -17,11 +18,11 @@ public final class OwnershipHistory {
     private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
 
     private final KeyValueStore store;
-    private final ChunkSpace space;
+    private final int initialChunkCount;
 
-    OwnershipHistory(KeyValueStore store, ChunkSpace space) {
+    OwnershipHistory(KeyValueStore store, Topology topology) {
         this.store = store;
-        this.space = space;
+        initialChunkCount = topology.getChunkCount() >> topology.getSplitCount();
     }
 
     public static boolean isValidCursor(String cursor) {
@@ -55,13 +56,16 @@ public final class OwnershipHistory {
         return reply.build();
     }
 
-    void append(long mapVersion, long timeUs, List<Copy> moves) {
+    void append(long mapVersion, long timeUs, int splitCount, List<Copy> moves) {
         List<HistoryPage.Builder> pages = new ArrayList<>();
         int ordinal = 0;
         for (Copy copy : moves) {
             for (int index = 0; index < copy.getRangeCount(); index++) {
                 if (ordinal++ % PAGE_CHANGE_COUNT == 0) {
-                    pages.add(HistoryPage.newBuilder().setTimeUs(timeUs).setJob(copy.getJob()));
+                    pages.add(HistoryPage.newBuilder()
+                            .setTimeUs(timeUs)
+                            .setJob(copy.getJob())
+                            .setSplitCount(splitCount));
                 }
                 pages.get(pages.size() - 1)
                         .addStartChunks(copy.getRangeStart(index))
@@ -78,6 +82,7 @@ public final class OwnershipHistory {
     }
 
     private OwnershipChange describeChange(long mapVersion, HistoryPage page, int index) {
+        ChunkSpace space = new ChunkSpace(initialChunkCount << page.getSplitCount());
         OwnershipChange.Builder change = OwnershipChange.newBuilder()
                 .setMapVersion(mapVersion)
                 .setTimeUs(page.getTimeUs())

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The disjoint chunk ranges that committed reshards have tied to sets of shards. */
 public final class PlacementRules {
-    private final ChunkSpace space;
+
     private final TreeMap<Integer, Rule> rulesByStart = new TreeMap<>();
+    private ChunkSpace space;
 
     /** Keeps the chunks from {@code start} (inclusive) to {@code end} (exclusive) on {@code shards}. */
     public record Rule(String id, int start, int end, List<Integer> shards) {}
@@ -86,6 +87,11 @@ public final class PlacementRules {
         return rulesByStart.values().removeIf(rule -> rule.id().equals(id))
                 ? Outcomes.createOk().build()
                 : Outcomes.createNotFound("rule " + id + " does not exist");
+    }
+
+    void splitChunks() {
+        space = new ChunkSpace(2 * space.chunkCount());
+        removeAll().forEach(rule -> putRule(new Rule(rule.id(), 2 * rule.start(), 2 * rule.end(), rule.shards())));
     }
 
     void removeShard(int retired) {

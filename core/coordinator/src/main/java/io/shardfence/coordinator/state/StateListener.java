@@ -14,6 +14,9 @@ public interface StateListener {
     /** A stop or abort that was draining has its definite outcome. */
     default void onDrainEnded() {}
 
+    /** The chunk count has doubled, so every earlier chunk index is void. */
+    default void onChunksSplit() {}
+
     /** The settings, the restore token or the count of scrub requests have changed, which every directive carries. */
     default void onSettingsChanged() {}
 }

@@ -16,29 +16,75 @@ final class ByteSample {
     private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
     private static final int MAX_LEVEL = 31;
 
+    /** Set in the encoded level if an offset follows it. */
+    private static final int INHERITED_FLAG = 0x40;
+
     /** Ascending. */
     private long[] entries = LongArrays.EMPTY_ARRAY;
 
     private int level;
+    /** The weights of the entries, plus the offset of an inherited sample. Only such a one can be negative. */
     private long byteCount;
+
+    private boolean inherited;
 
     static ByteSample decode(ByteBuffer buffer) {
         ByteSample sample = new ByteSample();
-        sample.level = buffer.get();
+        int header = buffer.get();
+        sample.level = header & ~INHERITED_FLAG;
+        sample.inherited = header != sample.level;
+        long offset = sample.inherited ? buffer.getLong() : 0;
         sample.entries = new long[buffer.remaining() / Long.BYTES];
         buffer.asLongBuffer().get(sample.entries);
-        sample.byteCount = sample.sumWeights();
+        sample.byteCount = offset + sample.sumWeights();
         return sample;
     }
 
     byte[] encode() {
-        ByteBuffer buffer = ByteBuffer.allocate(1 + entries.length * Long.BYTES).put((byte) level);
+        ByteBuffer buffer = ByteBuffer.allocate(1 + (entries.length + (inherited ? 1 : 0)) * Long.BYTES);
+        if (inherited) {
+            buffer.put((byte) (level | INHERITED_FLAG)).putLong(byteCount - sumWeights());
+        } else {
+            buffer.put((byte) level);
+        }
         buffer.asLongBuffer().put(entries);
         return buffer.array();
     }
 
     long getByteCount() {
-        return byteCount;
+        return Math.max(0, byteCount);
+    }
+
+    boolean isInherited() {
+        return inherited;
+    }
+
+    /**
+     * Returns the sample of one part of a split chunk. An entry does not tell in which part its row lies, so each part
+     * inherits all entries. It begins at {@code partByteCount}, and its writes then change it as they would the whole.
+     */
+    ByteSample createPart(long partByteCount, int maxEntryCount) {
+        ByteSample part = new ByteSample();
+        part.entries = entries.clone();
+        part.level = level;
+        part.byteCount = partByteCount;
+        part.inherited = true;
+        part.limitEntries(maxEntryCount);
+        return part;
+    }
+
+    /** Repeats here the writes that have turned {@code before} into {@code after}, as far as those samples show them. */
+    void replayChanges(ByteSample before, ByteSample after, int maxEntryCount) {
+        for (long entry : before.entries) {
+            if (after.isSampled(entry) && Arrays.binarySearch(after.entries, entry) < 0) {
+                setRowSize(entry, 0, maxEntryCount);
+            }
+        }
+        for (long entry : after.entries) {
+            if (Arrays.binarySearch(before.entries, entry) < 0) {
+                setRowSize(entry, (int) (entry & SIZE_MASK), maxEntryCount);
+            }
+        }
     }
 
     /** Records a row's new size, where 0 means no row. Returns whether the sample changed. */
@@ -63,12 +109,16 @@ final class ByteSample {
         if (sampled) {
             entries[index] = entry;
         }
+        limitEntries(maxEntryCount);
+        return true;
+    }
+
+    private void limitEntries(int maxEntryCount) {
         while (entries.length > maxEntryCount && level < MAX_LEVEL) {
             level++;
             entries = Arrays.stream(entries).filter(this::isSampled).toArray();
-            byteCount = sumWeights();
+            byteCount = inherited ? byteCount : sumWeights();
         }
-        return true;
     }
 
     private boolean isSampled(long entry) {

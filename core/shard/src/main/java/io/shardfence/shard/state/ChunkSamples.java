@@ -1,13 +1,17 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ChunkSample;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.MeasuredChunk;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -30,9 +34,11 @@ public final class ChunkSamples {
 
     private final KeyValueStore store;
     private final Int2ObjectLinkedOpenHashMap<ByteSample> samples = new Int2ObjectLinkedOpenHashMap<>();
-    private final LargestChunks largestChunks = new LargestChunks(samples);
+
     private final RoaringBitmap occupiedChunks = new RoaringBitmap();
+    private final RoaringBitmap inheritingChunks = new RoaringBitmap();
     private final IntLinkedOpenHashSet dirtyChunks = new IntLinkedOpenHashSet();
+    private LargestChunks largestChunks = new LargestChunks(samples);
 
     ChunkSamples(KeyValueStore store) {
         this.store = store;
@@ -66,24 +72,67 @@ public final class ChunkSamples {
             dirtyChunks.add(chunk);
         }
         long oldByteCount = sample.getByteCount();
-        // The storage id is left out, because it differs between donor and recipient.
-        int keyLength = StoreKeys.getKeyLength(rowKey);
-        if (sample.setRowSize(
-                HASH.hashBytes(rowKey, rowKey.length - keyLength, keyLength),
-                value == null ? 0 : getRowBytes(keyLength, value.length),
-                Math.max(MIN_ENTRIES_PER_CHUNK, Math.min(MAX_ENTRIES_PER_CHUNK, MAX_ENTRY_COUNT / samples.size())))) {
+        if (updateSample(sample, rowKey, value)) {
             largestChunks.recordSize(chunk, sample.getByteCount());
             dirtyChunks.add(chunk);
         }
         return sample.getByteCount() - oldByteCount;
     }
 
+    /** Returns whether {@code sample} changed. */
+    boolean updateSample(ByteSample sample, byte[] rowKey, byte @Nullable [] value) {
+        // The storage id is left out, because it differs between donor and recipient.
+        int keyLength = StoreKeys.getKeyLength(rowKey);
+        return sample.setRowSize(
+                HASH.hashBytes(rowKey, rowKey.length - keyLength, keyLength),
+                value == null ? 0 : getRowBytes(keyLength, value.length),
+                getMaxEntryCount(samples.size()));
+    }
+
+    /** Divides each chunk's bytes evenly among its {@code factor} parts, until {@link ChunkMeasurement} corrects that. */
+    void splitChunks(int factor) {
+        Map<Integer, ByteSample> parents = new TreeMap<>(samples);
+        int maxEntryCount = getMaxEntryCount(parents.size() * factor);
+        clear(0, Integer.MAX_VALUE);
+        largestChunks = new LargestChunks(samples);
+        parents.forEach((chunk, parent) -> {
+            for (int index = 0; index < factor; index++) {
+                putSample(
+                        chunk * factor + index,
+                        parent.createPart((parent.getByteCount() + index) / factor, maxEntryCount));
+                dirtyChunks.add(chunk * factor + index);
+            }
+        });
+    }
+
+    /** Returns the first chunk from {@code start} whose sample is inherited, or -1. */
+    int findInheriting(int start) {
+        return (int) inheritingChunks.nextValue(start);
+    }
+
+    ByteString encodeSample(int chunk) {
+        return UnsafeByteOperations.unsafeWrap(samples.get(chunk).encode());
+    }
+
+    /** Returns the change in the chunk's size. */
+    long replaceInheritedSample(MeasuredChunk measured) {
+        ByteSample current = samples.get(measured.getChunk());
+        if (current == null || !current.isInherited()) {
+            return 0;
+        }
+        ByteSample sample = ByteSample.decode(measured.getMeasuredSample().asReadOnlyByteBuffer());
+        sample.replayChanges(
+                ByteSample.decode(measured.getInheritedSample().asReadOnlyByteBuffer()),
+                current,
+                getMaxEntryCount(samples.size()));
+        putSample(measured.getChunk(), sample);
+        dirtyChunks.add(measured.getChunk());
+        return sample.getByteCount() - current.getByteCount();
+    }
+
     void exportSamples(int start, int end, CopyBatch.Builder batch) {
         for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
-            batch.addSamples(ChunkSample.newBuilder()
-                    .setChunk(chunk)
-                    .setSample(
-                            UnsafeByteOperations.unsafeWrap(samples.get(chunk).encode())));
+            batch.addSamples(ChunkSample.newBuilder().setChunk(chunk).setSample(encodeSample(chunk)));
         }
     }
 
@@ -96,6 +145,7 @@ public final class ChunkSamples {
         for (int chunk = findOccupied(start); chunk < end; chunk = findOccupied(chunk + 1)) {
             samples.remove(chunk);
             occupiedChunks.remove(chunk);
+            inheritingChunks.remove(chunk);
             dirtyChunks.add(chunk);
         }
     }
@@ -121,6 +171,16 @@ public final class ChunkSamples {
         samples.put(chunk, sample);
         largestChunks.recordSize(chunk, sample.getByteCount());
         occupiedChunks.add(chunk);
+        if (sample.isInherited()) {
+            inheritingChunks.add(chunk);
+        } else {
+            inheritingChunks.remove(chunk);
+        }
+    }
+
+    private static int getMaxEntryCount(int sampleCount) {
+        return Math.max(
+                MIN_ENTRIES_PER_CHUNK, Math.min(MAX_ENTRIES_PER_CHUNK, MAX_ENTRY_COUNT / Math.max(1, sampleCount)));
     }
 
     /** Returns the first occupied chunk from {@code start}, or {@link Integer#MAX_VALUE}. */

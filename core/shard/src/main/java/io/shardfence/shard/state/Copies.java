@@ -33,6 +33,14 @@ public final class Copies {
                 : null;
     }
 
+    /** Returns whether {@code copy} has a chunk from {@code first} to {@code last}, both inclusive. */
+    boolean hasAnyChunk(Copy copy, int first, int last) {
+        return copy.equals(findByChunk(first))
+                || (first < last
+                        && rangesByStart.subMap(first, false, last, true).values().stream()
+                                .anyMatch(range -> range.copy().equals(copy)));
+    }
+
     /** Returns the first frozen chunk above {@code start}, or {@code limit} if that is lower. */
     public int findNextFrozenChunk(int start, int limit) {
         for (var entry : rangesByStart.subMap(start, false, limit, false).entrySet()) {

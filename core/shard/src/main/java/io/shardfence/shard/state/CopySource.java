@@ -149,7 +149,10 @@ public final class CopySource {
                 .setMoveId(copy.getMoveId())
                 .setFreezePosition(copy.changeCount)
                 .setMinDeleteVersion(state.deleteRecords.getMinVersion());
-        state.writeRecords.exportRecords(chunk -> copy.equals(state.copies.findByChunk(chunk)), prepare);
+        state.writeRecords.exportRecords(
+                record -> state.copies.hasAnyChunk(
+                        copy, record.getChunk(), record.getChunk() + record.getExtraChunkCount()),
+                prepare);
         return prepare.build();
     }
 

@@ -26,7 +26,9 @@ public final class DirectiveActions {
 
     /** Returns false, with nothing changed, if the term fence refuses the directive. */
     public boolean applyDirective(Directive directive) {
-        if (!state.rules.isAboveFence(directive, state.getFence())) {
+        // Only a coordinator that has lost a split lists fewer chunks.
+        if (!state.rules.isAboveFence(directive, state.getFence())
+                || directive.getChunkCount() < state.getFence().getChunkCount()) {
             return false;
         }
         ChunkRange initial = directive.getInitialChunks();
@@ -42,6 +44,7 @@ public final class DirectiveActions {
             }
         }
         dropAbsentCopies(directive);
+        state.splitChunks(directive.getChunkCount());
         for (CopyDirective listed : directive.getCopiesList()) {
             if (listed.getPhase() != MovePhase.MOVE_PHASE_COMMITTED) {
                 updateCopy(listed);
@@ -79,6 +82,9 @@ public final class DirectiveActions {
         }
         if (copy.prepare.getWriteRecordsCount() > 0) {
             state.env.tracer().hitProbe(ShardProbe.WRITE_RECORD_TRAVELLED);
+        }
+        if (copy.prepare.getWriteRecordsList().stream().anyMatch(record -> record.getExtraChunkCount() > 0)) {
+            state.env.tracer().hitProbe(ShardProbe.SPLIT_WRITE_RECORD_TRAVELLED);
         }
         state.deleteRecords.dropVersionsBelow(copy.prepare.getMinDeleteVersion());
         state.writeRecords.importRecords(copy.prepare);

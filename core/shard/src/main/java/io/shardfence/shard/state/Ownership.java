@@ -103,10 +103,19 @@ public final class Ownership {
         if (first != null && first.start() < start) {
             putExtent(first.withRange(first.start(), start));
         }
-        Map<Integer, Extent> replaced = extents.subMap(start, false, end, false);
-        replaced.keySet().forEach(chunk -> store.delete(StoreKeys.encodeIndex(StoreKeys.EXTENT, chunk)));
-        replaced.clear();
+        removeExtents(extents.subMap(start, false, end, false));
         putExtent(extent.withRange(start, end));
+    }
+
+    void splitChunks(int factor) {
+        List<Extent> parents = List.copyOf(extents.values());
+        removeExtents(extents);
+        parents.forEach(extent -> putExtent(extent.withRange(extent.start() * factor, extent.end() * factor)));
+    }
+
+    private void removeExtents(Map<Integer, Extent> view) {
+        view.keySet().forEach(chunk -> store.delete(StoreKeys.encodeIndex(StoreKeys.EXTENT, chunk)));
+        view.clear();
     }
 
     private void putExtent(Extent extent) {

@@ -281,11 +281,25 @@ public final class ShardState {
 
     void raiseFence(Directive directive) {
         markCheckpointChanged();
+        if (!isInitialized()) {
+            space = new ChunkSpace(directive.getChunkCount());
+        }
         fence = directive.toBuilder().clearCopies().build();
-        space = new ChunkSpace(directive.getChunkCount());
         if (directive.getRowVersioning().getVersion() > rowFormat.getVersion()) {
             rowFormat = new RowFormat(directive.getRowVersioning());
             deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
+        }
+    }
+
+    /** Renumbers all that is kept by chunk, once the copies from before the split have ended. Rows are keyed by position, and stay. */
+    void splitChunks(int chunkCount) {
+        int factor = chunkCount / space.chunkCount();
+        if (factor > 1) {
+            env.tracer().hitProbe(ShardProbe.CHUNKS_SPLIT);
+            space = new ChunkSpace(chunkCount);
+            ownership.splitChunks(factor);
+            samples.splitChunks(factor);
+            writeRecords.splitChunks(factor);
         }
     }
 

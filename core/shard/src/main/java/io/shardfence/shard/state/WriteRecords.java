@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The results of writes that their clients may still retry. See journal/write-deduplication.md for the argument. */
@@ -100,11 +100,22 @@ final class WriteRecords {
                 .build());
     }
 
-    void exportRecords(IntPredicate containsChunk, PrepareMove.Builder prepare) {
+    /** A record has no key, so it travels with every part of its chunk. One of another chunk's write is true, and harmless. */
+    void splitChunks(int factor) {
+        for (Session session : sessions.values()) {
+            session.records.replaceAll((sequence, record) -> record.toBuilder()
+                    .setChunk(record.getChunk() * factor)
+                    .setExtraChunkCount((record.getExtraChunkCount() + 1) * factor - 1)
+                    .build());
+        }
+        dirtySessions.addAll(sessions.keySet());
+    }
+
+    void exportRecords(Predicate<WriteRecord> filter, PrepareMove.Builder prepare) {
         prepare.setEvictionBound(evictionBound).setMaxEpoch(floors.getMaxEpoch());
         for (Session session : sessions.values()) {
             for (WriteRecord record : session.records.values()) {
-                if (containsChunk.test(record.getChunk())) {
+                if (filter.test(record)) {
                     prepare.addWriteRecords(record);
                 }
             }

@@ -86,7 +86,7 @@ public final class RepositoryBackup {
                     .getManifestBuilder()
                     .setTimeUs(held.getTimeUs())
                     .setMapVersion(held.getMapVersion())
-                    .setChunkCount(held.getChunkCount())
+                    .setChunkCount(cut.getShards().get(0).getChunkCount())
                     .setRowVersion(cut.getShards().stream()
                             .mapToInt(ShardCut::getRowVersion)
                             .min()

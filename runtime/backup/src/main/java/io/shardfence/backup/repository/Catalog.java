@@ -126,7 +126,12 @@ public final class Catalog {
         ParallelTasks.runTasks(
                 pending.getCutsList(),
                 cut -> parts[cut.getShard()] = findPart(id, cut.getShard())
-                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(id, cut.getShard()), "is missing")));
+                        .orElseThrow(() -> Repository.createDamage(getSummaryFile(id, cut.getShard()), "is missing"))
+                        .toBuilder()
+                        // The shard's own indexes may predate a split.
+                        .clearChunks()
+                        .addAllChunks(cut.getChunksList())
+                        .build());
         BlobReference layer = repository.writeRecord(
                 FileBuffer.createUniqueName(getDataDirectory(id) + "/layer"),
                 BackupLayer.newBuilder().addAllParts(List.of(parts)).build());
@@ -139,7 +144,7 @@ public final class Catalog {
                 .setUploadedRowCount(
                         Stream.of(parts).mapToLong(PartSummary::getRowCount).sum());
         if (Stream.of(parts).anyMatch(PartSummary::getIncremental)) {
-            manifest.addAllLayers(pending.getManifest().getLayersList())
+            manifest.addAllLayers(SplitLayers.refineLayers(repository, pending.getManifest()))
                     .setTotalByteCount(manifest.getTotalByteCount() + byteCount);
         } else {
             manifest.setTotalByteCount(byteCount);

@@ -64,14 +64,15 @@ record ShardChunksHandler(ClusterClient client, QueryGate gate) {
     private CompletableFuture<Response> readChunks(ShardChunksQuery query, int timeoutMs, Executor encoder) {
         CompletableFuture<QueryResult> result = new CompletableFuture<>();
         client.listChunks(query.getShard(), timeoutMs, result::complete);
-        ChunkSpace space = new ChunkSpace(client.getTopology().getChunkCount());
-        return result.thenApplyAsync(chunks -> encodeResult(query, space, chunks), encoder);
+
+        return result.thenApplyAsync(chunks -> encodeResult(query, chunks), encoder);
     }
 
-    private static Response encodeResult(ShardChunksQuery query, ChunkSpace space, QueryResult result) {
+    private static Response encodeResult(ShardChunksQuery query, QueryResult result) {
         if (!result.isOk()) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, result.reason());
         }
+        ChunkSpace space = new ChunkSpace(result.reply().getChunkCount());
         List<ChunkRange> ranges = result.reply().getChunksList();
         int chunkCount = ranges.stream()
                 .mapToInt(range -> range.getEnd() - range.getStart())

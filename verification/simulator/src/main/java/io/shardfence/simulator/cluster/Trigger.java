@@ -15,5 +15,6 @@ public enum Trigger {
     ABORT_APPLIED,
     OUTCOME_DECIDED,
     TOPOLOGY_CHANGED,
+    SPLIT_APPLIED,
     WRITE_APPLIED
 }

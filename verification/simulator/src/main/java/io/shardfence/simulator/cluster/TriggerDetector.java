@@ -56,6 +56,7 @@ public final class TriggerDetector implements ClusterObserver {
             case START -> reportTrigger(Trigger.START_APPLIED, node, 0);
             case ABORT -> reportTrigger(Trigger.ABORT_APPLIED, node, 0);
             case UPDATE_TOPOLOGY -> reportTrigger(Trigger.TOPOLOGY_CHANGED, node, 0);
+            case SPLIT -> reportTrigger(Trigger.SPLIT_APPLIED, node, 0);
             default -> {}
         }
     }

@@ -15,6 +15,13 @@ public final class ChunkSets {
         return chunks;
     }
 
+    /** Returns the same positions among {@code factor} times as many chunks. */
+    static RoaringBitmap scaleChunks(RoaringBitmap chunks, int factor) {
+        RoaringBitmap scaled = new RoaringBitmap();
+        chunks.forEach((int chunk) -> scaled.add((long) chunk * factor, (chunk + 1L) * factor));
+        return scaled;
+    }
+
     public static RoaringBitmap fromMove(CopyRecord move) {
         RoaringBitmap chunks = new RoaringBitmap();
         for (int index = 0; index < move.getBoundsCount(); index += 2) {

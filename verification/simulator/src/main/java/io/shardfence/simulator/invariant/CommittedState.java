@@ -36,8 +36,10 @@ public final class CommittedState implements ClusterObserver {
     private final LongOpenHashSet committedMoveIds = new LongOpenHashSet();
     private final Long2ObjectOpenHashMap<CopyRecord> openedMoves = new Long2ObjectOpenHashMap<>();
     private long mapVersion;
+    private int chunkCount;
 
     public CommittedState(Topology initialTopology) {
+        chunkCount = initialTopology.getChunkCount();
         for (ShardInfo shard : initialTopology.getShardsList()) {
             getChunks(shard.getId()).or(ChunkSets.fromRanges(List.of(shard.getInitialChunks())));
         }
@@ -57,7 +59,14 @@ public final class CommittedState implements ClusterObserver {
         effects.getOpenedMovesList().forEach(move -> openedMoves.put(move.getMoveId(), move));
         effects.getCommittedMovesList().forEach(this::commitMove);
         effects.getOutcomesList().forEach(this::recordOutcome);
+        if (action.hasSplit() && accepted) {
+            splitChunks();
+        }
         mapVersion = Math.max(mapVersion, effects.getMapVersion());
+    }
+
+    public int getChunkCount() {
+        return chunkCount;
     }
 
     public long getMapVersion() {
@@ -72,7 +81,7 @@ public final class CommittedState implements ClusterObserver {
         return undecidedMoves.containsKey(moveId);
     }
 
-    /** Returns the chunks of any move that was ever opened. */
+    /** Returns the chunks of a move that was opened since the last split. */
     public RoaringBitmap getMoveChunks(long moveId) {
         return ChunkSets.fromMove(openedMoves.getOrDefault(moveId, CopyRecord.getDefaultInstance()));
     }
@@ -98,6 +107,18 @@ public final class CommittedState implements ClusterObserver {
     /** Returns the chunks that the map gives to {@code shard}. The caller must not change them. */
     public RoaringBitmap getChunks(int shard) {
         return chunksByShard.computeIfAbsent(shard, unused -> new RoaringBitmap());
+    }
+
+    private void splitChunks() {
+        if (!acknowledgedStops.isEmpty()) {
+            throw new Violation("NoSplitAfterStop", "the chunks split during the stops " + acknowledgedStops);
+        }
+        if (!undecidedMoves.isEmpty()) {
+            throw new Violation("SplitKeepsOwners", "the moves " + undecidedMoves.keySet() + " outlived a split");
+        }
+        chunkCount *= 2;
+        chunksByShard.replaceAll((shard, chunks) -> ChunkSets.scaleChunks(chunks, 2));
+        openedMoves.clear();
     }
 
     private void commitMove(CopyRecord move) {

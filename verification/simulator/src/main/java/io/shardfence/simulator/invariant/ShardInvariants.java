@@ -1,5 +1,6 @@
 package io.shardfence.simulator.invariant;
 
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyRecord;
@@ -69,7 +70,10 @@ public final class ShardInvariants implements ClusterObserver {
         });
         newest.copies = copies;
         if (entry.hasDirective() && state.isInitialized()) {
-            newest.ownedChunks = ChunkSets.fromRanges(state.getOwnership().getOwnedRanges());
+            newest.ownedChunks = ChunkSets.fromRanges(new ChunkSpace(committed.getChunkCount())
+                    .refineRanges(
+                            state.getOwnership().getOwnedRanges(),
+                            state.getSpace().chunkCount()));
             checkServedChunks(state, newest.ownedChunks);
             if (accepted) {
                 checkListedCopies(state.getShard(), entry.getDirective(), copies);
@@ -81,6 +85,11 @@ public final class ShardInvariants implements ClusterObserver {
     @Override
     public void onCoordinatorAction(SimulatedNode node, long term, CoordinatorAction action, boolean accepted) {
         action.getEffects().getCommittedMovesList().forEach(this::checkCommit);
+        if (action.hasSplit() && accepted) {
+            for (NewestState newest : shards.values()) {
+                newest.ownedChunks = newest.ownedChunks == null ? null : ChunkSets.scaleChunks(newest.ownedChunks, 2);
+            }
+        }
         if (action.getEffects().getOutcomesCount() > 0) {
             shards.forEach(this::checkStoppedOwnership);
         }
@@ -119,8 +128,9 @@ public final class ShardInvariants implements ClusterObserver {
     }
 
     private void checkServedChunks(ShardState state, RoaringBitmap ownedChunks) {
+        int factor = committed.getChunkCount() / state.getSpace().chunkCount();
         RoaringBitmap.andNot(ownedChunks, committed.getChunks(state.getShard())).forEach((int chunk) -> {
-            if (state.getAccess(chunk) == Access.SERVE) {
+            if (state.getAccess(chunk / factor) == Access.SERVE) {
                 throw new Violation(
                         "SingleOwner",
                         "shard " + state.getShard() + " serves chunk " + chunk + ", which the map gives to another");

@@ -1,6 +1,7 @@
 package io.shardfence.simulator.workload;
 
 import io.shardfence.checker.BackupObservation;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupQuery;
@@ -95,7 +96,9 @@ public final class BackupWorkload {
 
         private void onCut(ClusterCut cut) {
             completeNs = recorder.readClockNs();
-            cuts = cut.shards();
+            cuts = cut.oneInstant()
+                    ? cut.refineShards(new ChunkSpace(cluster.getTopology().getChunkCount()))
+                    : cut.shards();
             if (cut.oneInstant() && claimsEveryChunkOnce()) {
                 pendingCount = cuts.size();
                 cuts.forEach(shard -> pollUpload(shard, Draws.pickOne(random, shard.getNodesList())));
@@ -107,7 +110,7 @@ public final class BackupWorkload {
         }
 
         private boolean claimsEveryChunkOnce() {
-            return IntStream.range(0, cluster.getShape().chunkCount())
+            return IntStream.range(0, cluster.getTopology().getChunkCount())
                     .allMatch(chunk ->
                             cuts.stream().filter(cut -> claimsChunk(cut, chunk)).count() == 1);
         }
@@ -134,7 +137,10 @@ public final class BackupWorkload {
         private Map<Integer, Long> mergePart(ShardCut cut) {
             MemoryUploads.Part part = uploads.getPart(id, cut.getShard());
             Map<Integer, Long> merged = new TreeMap<>(part.incremental() ? baseRows : Map.of());
-            merged.keySet().removeIf(key -> !claimsChunk(cut, recorder.getKeys().getChunk(key)));
+            ChunkSpace space = new ChunkSpace(cut.getChunkCount());
+            merged.keySet()
+                    .removeIf(key ->
+                            !claimsChunk(cut, space.getChunk(recorder.getKeys().getPosition(key))));
             if (merged.keySet().removeAll(part.deletedKeys())) {
                 cluster.hitProbe(Probe.DELETE_BACKED_UP);
             }

@@ -2,14 +2,12 @@ package io.shardfence.simulator.workload;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationLog;
-import io.shardfence.checker.PositionRange;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.ChunkRange;
-import io.shardfence.recording.Observations;
 import io.shardfence.shard.state.ShardState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,13 +16,13 @@ public final class KeySpace {
     private static final String PREFIX = "key-";
 
     private final long[] positions;
-    private final ChunkSpace chunks;
+    private final IntSupplier chunkCount;
 
-    public KeySpace(int keyCount, int chunkCount) {
+    public KeySpace(int keyCount, IntSupplier chunkCount) {
         positions = IntStream.range(0, keyCount)
                 .mapToLong(key -> Positions.hashKey(encodeKey(key)))
                 .toArray();
-        chunks = new ChunkSpace(chunkCount);
+        this.chunkCount = chunkCount;
     }
 
     public int getKeyCount() {
@@ -36,7 +34,7 @@ public final class KeySpace {
     }
 
     public int getChunk(int key) {
-        return chunks.getChunk(positions[key]);
+        return new ChunkSpace(chunkCount.getAsInt()).getChunk(positions[key]);
     }
 
     public List<Integer> findKeys(RoaringBitmap chunkSet) {
@@ -56,10 +54,6 @@ public final class KeySpace {
     /** Returns whether stored {@code bytes} contain a key. */
     public static boolean containsKey(byte[] bytes) {
         return new String(bytes, StandardCharsets.ISO_8859_1).contains(PREFIX);
-    }
-
-    List<PositionRange> toPositionRanges(List<ChunkRange> ranges) {
-        return Observations.toPositionRanges(chunks, ranges);
     }
 
     static ByteString encodeKey(int key) {

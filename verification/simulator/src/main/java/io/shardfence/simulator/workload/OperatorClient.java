@@ -4,6 +4,7 @@ import io.shardfence.checker.JobObservation;
 import io.shardfence.checker.MapObservation;
 import io.shardfence.checker.OwnedRange;
 import io.shardfence.checker.PositionRange;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
@@ -158,8 +159,9 @@ public final class OperatorClient {
                                 shard,
                                 invokeNs,
                                 recorder.readClockNs(),
-                                recorder.getKeys()
-                                        .toPositionRanges(result.reply().getChunksList()));
+                                Observations.toPositionRanges(
+                                        new ChunkSpace(result.reply().getChunkCount()),
+                                        result.reply().getChunksList()));
             }
         });
     }

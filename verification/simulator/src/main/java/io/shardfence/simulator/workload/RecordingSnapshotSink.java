@@ -1,8 +1,10 @@
 package io.shardfence.simulator.workload;
 
 import io.shardfence.checker.SnapshotObservation;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.recording.Observations;
 import io.shardfence.routing.SnapshotSink;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -36,7 +38,7 @@ final class RecordingSnapshotSink implements SnapshotSink {
                 header.mapVersion(),
                 invokeNs,
                 recorder.readClockNs(),
-                recorder.getKeys().toPositionRanges(header.chunks()),
+                Observations.toPositionRanges(new ChunkSpace(header.chunkCount()), header.chunks()),
                 keys,
                 values);
     }

@@ -21,9 +21,11 @@ final class CoordinatorTranslator {
     private final IdTable<String> jobs = new IdTable<>(1);
     private long lastTimeUs;
     private int clock;
+    private int chunkCount;
     private int openMoveCount;
 
-    CoordinatorTranslator(TraceBuilder trace) {
+    CoordinatorTranslator(TraceBuilder trace, int initialChunkCount) {
+        chunkCount = initialChunkCount;
         this.trace = trace;
     }
 
@@ -67,6 +69,10 @@ final class CoordinatorTranslator {
                 trace.addEvent(
                         Kind.COMMIT_JOB, jobs.getIndex(action.getCommitJob().getJob()));
             }
+            case SPLIT -> {
+                chunkCount *= 2;
+                trace.addEvent(Kind.SPLIT, chunkCount);
+            }
             case STOP -> addStop(action.getStop().getId(), effects);
             case START -> addStart(action.getStart().getId(), effects);
             case BEGIN_JOB -> addBeginJob(action.getBeginJob(), effects);
@@ -100,7 +106,7 @@ final class CoordinatorTranslator {
         }
         int chunks = 0;
         for (int index = 0; index < move.getBoundsCount(); index += 2) {
-            chunks |= TraceBuilder.toChunkSet(move.getBounds(index), move.getBounds(index + 1));
+            chunks |= trace.toChunkSet(move.getBounds(index), move.getBounds(index + 1), chunkCount);
         }
         int job = move.getJob().isEmpty() ? TraceEvent.NO_JOB : jobs.getIndex(move.getJob());
         trace.addEvent(Kind.OPEN_MOVE_WITH_COPY, chunks, move.getDonor(), move.getRecipient(), job);
@@ -147,7 +153,7 @@ final class CoordinatorTranslator {
                 Kind.BEGIN_JOB,
                 job,
                 toBit(true),
-                TraceBuilder.toChunkSet(range.getStart(), range.getEnd()),
+                trace.toChunkSet(range.getStart(), range.getEnd(), chunkCount),
                 targetShards);
     }
 

@@ -29,7 +29,10 @@ final class ShardTranslator {
 
     /** {@code state} is the state after {@code entry}, whose writes changed rows in {@code changedChunks}. */
     void translateEntry(ShardState state, ShardEntry entry, boolean accepted, List<Integer> changedChunks) {
-        changedChunks.forEach(chunk -> trace.addEvent(Kind.WRITE, state.getShard(), chunk));
+        changedChunks.forEach(chunk -> trace.addEvent(
+                Kind.WRITE,
+                state.getShard(),
+                trace.getFirstBit(chunk, state.getSpace().chunkCount())));
         if (entry.hasDirective() && accepted) {
             translateDirective(state, entry.getDirective());
         } else if (entry.hasCopy()) {
@@ -50,12 +53,12 @@ final class ShardTranslator {
         trace.addEvent(Kind.APPLY_DIRECTIVE, state.getShard(), directive.getTerm(), directive.getSequence());
 
         int ownedChunks = state.getOwnership().getOwnedExtents(0, directive.getChunkCount()).stream()
-                .mapToInt(extent -> TraceBuilder.toChunkSet(extent.start(), extent.end()))
+                .mapToInt(extent -> trace.toChunkSet(extent.start(), extent.end(), directive.getChunkCount()))
                 .sum();
         int frozenChunks = state.getCopies().getAll().stream()
                 .filter(Copy::isFrozen)
                 .flatMap(copy -> copy.getRanges().stream())
-                .mapToInt(range -> TraceBuilder.toChunkSet(range.getStart(), range.getEnd()))
+                .mapToInt(range -> trace.toChunkSet(range.getStart(), range.getEnd(), directive.getChunkCount()))
                 .sum();
         trace.addEvent(Kind.EXPECT_SHARD_STATE, state.getShard(), ownedChunks, frozenChunks);
     }

@@ -23,6 +23,8 @@ enum TraceAlteration {
             Kind.COMMIT_JOB,
             (events, index) -> events.add(
                     index, TraceEvent.of(Kind.ABORT, 500, events.get(index).getArgument("job")))),
+    SPLIT_AFTER_STOP(Kind.SPLIT, (events, index) -> events.add(index, TraceEvent.of(Kind.STOP, 500))),
+    SPLIT_BEFORE_CLOSE(Kind.COMMIT_MOVE, (events, index) -> events.add(index + 1, TraceEvent.of(Kind.SPLIT, 2))),
     STOP_RUNS_TWICE(Kind.STOP, (events, index) -> events.add(index, events.get(index))),
     WRITE_ON_OTHER_SHARD(Kind.WRITE, (events, index) -> addToArgument(events, index, "shard", 1)),
     BATCH_WITH_GAP(Kind.COPY, (events, index) -> addToArgument(events, index, "from_cursor", 1)),

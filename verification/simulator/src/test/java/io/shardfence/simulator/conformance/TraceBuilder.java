@@ -1,6 +1,7 @@
 package io.shardfence.simulator.conformance;
 
 import io.shardfence.model.TraceEvent;
+import io.shardfence.model.TraceValidator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,13 @@ final class TraceBuilder {
     final IdTable<Long> moves = new IdTable<>(0);
     final IdTable<Long> copies = new IdTable<>(0);
     private long currentTerm;
+
+    /** The model has a bit for each chunk of the highest count that splits can reach. */
+    private final int bitCount;
+
+    TraceBuilder(int initialChunkCount) {
+        bitCount = initialChunkCount * Integer.highestOneBit(TraceValidator.MAX_CHUNK_COUNT / initialChunkCount);
+    }
 
     /**
      * The model's BeginTerm is Raft's first entry of a term, which no tracer sees. So it is inferred from the first
@@ -32,7 +40,11 @@ final class TraceBuilder {
     }
 
     /** Returns the bit set of the chunks from {@code start} (inclusive) to {@code end} (exclusive). */
-    static int toChunkSet(int start, int end) {
-        return (1 << end) - (1 << start);
+    int toChunkSet(int start, int end, int chunkCount) {
+        return (1 << getFirstBit(end, chunkCount)) - (1 << getFirstBit(start, chunkCount));
+    }
+
+    int getFirstBit(int chunk, int chunkCount) {
+        return chunk * bitCount / chunkCount;
     }
 }

@@ -17,14 +17,17 @@ import java.util.List;
 /** Records a run as model events. An entry takes effect in the trace when the first replica applies it. */
 final class TraceRecorder implements ClusterObserver, Tracer {
     private final SimulatedCluster cluster;
-    private final TraceBuilder trace = new TraceBuilder();
-    private final CoordinatorTranslator coordinator = new CoordinatorTranslator(trace);
-    private final ShardTranslator shards = new ShardTranslator(trace);
+    private final TraceBuilder trace;
+    private final CoordinatorTranslator coordinator;
+    private final ShardTranslator shards;
     private List<Integer> pendingChangedChunks = new ArrayList<>();
     private List<Integer> lastChangedChunks = List.of();
 
     private TraceRecorder(SimulatedCluster cluster) {
         this.cluster = cluster;
+        trace = new TraceBuilder(cluster.getShape().chunkCount());
+        coordinator = new CoordinatorTranslator(trace, cluster.getShape().chunkCount());
+        shards = new ShardTranslator(trace);
     }
 
     static TraceRecorder attachTo(SimulatedCluster cluster) {
@@ -43,8 +46,8 @@ final class TraceRecorder implements ClusterObserver, Tracer {
             events.add(TraceEvent.of(
                     TraceEvent.Kind.INITIALIZE,
                     shard.getId(),
-                    TraceBuilder.toChunkSet(chunks.getStart(), chunks.getEnd()),
-                    TraceBuilder.toChunkSet(0, topology.getChunkCount())));
+                    trace.toChunkSet(chunks.getStart(), chunks.getEnd(), topology.getChunkCount()),
+                    trace.toChunkSet(0, topology.getChunkCount(), topology.getChunkCount())));
         }
         events.addAll(trace.events);
         return events;
