@@ -39,7 +39,8 @@ def get_views(record: Record, chunk_count: int) -> Iterator[View]:
         )
     for backup in record.backups:
         for header in backup.headers:
-            claims = [(header["shard"], range(*bounds)) for bounds in header["ranges"]]
+            factor = chunk_count // header["chunk_count"]
+            claims = [(header["shard"], range(start * factor, end * factor)) for start, end in header["ranges"]]
             yield View(f"the backup at {backup.begin_s:.3f}", header["map_version"], claims, {header["shard"]})
 
 
@@ -52,7 +53,7 @@ def compare_view(view: View, owners: dict[int, int]) -> Iterator[str]:
 
 def check_ownership(record: Record) -> Iterator[str]:
     statuses = record.get_queries("status")
-    chunk_count = statuses[0].reply["chunk_count"] if statuses else 0
+    chunk_count = max((status.reply["chunk_count"] for status in statuses), default=0)
     views = list(get_views(record, chunk_count))
     base_views = [view for view in views if view.map_version == views[0].map_version and not view.complete_shards]
     owners = {index: shard for view in base_views for shard, indexes in view.claims for index in indexes}

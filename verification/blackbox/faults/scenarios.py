@@ -14,6 +14,7 @@ DENSE_ROW_BYTES = {
     "dense-membership": 200 << 20,
     "dense-short": 64 << 20,
     "dense-damage": 320 << 20,
+    "dense-split": 320 << 20,
     "dense-dead-server": 200 << 20,
 }
 SERVER_COUNTS = {"dense-damage": 6, "dense-dead-server": 6}
@@ -123,6 +124,17 @@ def run_dense_dead_server(injector: Injector, _: ExitStack) -> None:
     damage.damage_rebuild(injector, injector.choose_node("server"))
 
 
+def run_dense_split(injector: Injector, _: ExitStack) -> None:
+    """The chunks begin at 5 MiB, so each split size causes one more split."""
+    for split_count, split_size_mib in enumerate((4, 2, 1), start=1):
+        transfers.update_settings(injector, split_chunk_bytes=split_size_mib << 20)
+        injector.kill_node("coordinator")
+        transfers.wait_for_chunk_count(injector, DENSE_CHUNK_COUNT << split_count)
+        injector.kill_node("server")
+        transfers.interrupt_copy(injector, injector.random.choice(list(transfers.INTERRUPTIONS)))
+    injector.kill_all_nodes()
+
+
 def run_dense_membership(injector: Injector, cleanup: ExitStack) -> None:
     """With four servers, a donor's leader need not be a member of the recipient."""
     run_membership(injector, cleanup)
@@ -155,6 +167,7 @@ SCENARIOS: dict[str, Callable[[Injector, ExitStack], None]] = {
     "dense-dead-server": run_dense_dead_server,
     "dense-membership": run_dense_membership,
     "dense-short": run_dense_short,
+    "dense-split": run_dense_split,
     "disks": run_disks,
     "full-disk": run_full_disk,
     "membership": run_membership,

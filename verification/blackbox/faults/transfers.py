@@ -89,6 +89,17 @@ def revert_disk(injector: Injector, run_faults: Callable[[], None]) -> None:
 
 
 def set_server_rate(injector: Injector, bytes_per_s: int) -> None:
-    arguments = {"path": "/v1/settings", "server_bytes_per_second": bytes_per_s}
+    update_settings(injector, server_bytes_per_second=bytes_per_s)
+
+
+def wait_for_chunk_count(injector: Injector, chunk_count: int) -> None:
+    injector.wait_until(
+        f"a split into {chunk_count} chunks",
+        lambda: injector.session.run_query("/v1/status", "status")["chunk_count"] >= chunk_count,
+    )
+
+
+def update_settings(injector: Injector, **settings: int) -> None:
+    arguments = {"path": "/v1/settings", **settings}
     attempt = injector.session.decide_command("other", injector.session.create_id("settings"), arguments)
     injector.session.record.add_expectation("liveness", f"outcome of {arguments}", attempt.status, "ok")

@@ -66,6 +66,7 @@ class RoutingTest {
         }
         assertThat(cluster.adminRequests).hasSize(1);
         RoutePage.Builder page = RoutePage.newBuilder()
+                .setChunkCount(ScriptedCluster.CHUNK_COUNT)
                 .setMapVersion(7)
                 .addRunLengths(ScriptedCluster.CHUNK_COUNT)
                 .addOwners(1);
@@ -89,6 +90,7 @@ class RoutingTest {
             request = cluster.takeNext(cluster.adminRequests);
         }
         RoutePage.Builder page = RoutePage.newBuilder()
+                .setChunkCount(ScriptedCluster.CHUNK_COUNT)
                 .addRunLengths(ScriptedCluster.CHUNK_COUNT)
                 .addOwners(1);
         cluster.sendAdminReply(request, AdminReply.newBuilder().setRoutePage(page));
@@ -100,6 +102,7 @@ class RoutingTest {
     void frozenChunkIsNotSubjectToTheRefetchLimitThatHintsUseUp() {
         AdminReply.Builder page = AdminReply.newBuilder()
                 .setRoutePage(RoutePage.newBuilder()
+                        .setChunkCount(ScriptedCluster.CHUNK_COUNT)
                         .addRunLengths(ScriptedCluster.CHUNK_COUNT)
                         .addOwners(0));
         for (int fetch = 0; fetch < 2; fetch++) {

@@ -24,6 +24,7 @@ final class Workspace implements AutoCloseable {
             "recovery.pml",
             "cut.pml",
             "restore.pml",
+            "split.pml",
             "rollback.pml",
             "shard.pml",
             "state.pml",

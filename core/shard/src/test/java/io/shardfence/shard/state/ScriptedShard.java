@@ -17,6 +17,7 @@ import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.MeasuredChunks;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
@@ -42,6 +43,7 @@ public final class ScriptedShard {
     private long sequence;
     public ShardState state;
     public int rowVersion;
+    int chunkCount = CHUNK_COUNT;
 
     public ScriptedShard(int shard) {
         this(shard, new FakeScheduler(shard));
@@ -98,7 +100,7 @@ public final class ScriptedShard {
         Directive directive = Directive.newBuilder()
                 .setTerm(term)
                 .setSequence(directiveSequence)
-                .setChunkCount(CHUNK_COUNT)
+                .setChunkCount(chunkCount)
                 .setRowVersioning(RowVersioning.newBuilder()
                         .setVersion(rowVersion)
                         .setMarker(ByteString.copyFromUtf8("m".repeat(Limits.ROW_MARKER_BYTES))))
@@ -186,6 +188,26 @@ public final class ScriptedShard {
 
     void commitMoveTo(ScriptedShard recipient, long id) {
         directBoth(recipient, id, MovePhase.MOVE_PHASE_COMMITTED);
+    }
+
+    void splitInto(int newChunkCount) {
+        chunkCount = newChunkCount;
+        applyDirective();
+    }
+
+    /** Returns the entry that a leader would log after reading every chunk that has an inherited sample. */
+    MeasuredChunks measureChunks() {
+        MeasuredChunks.Builder results = MeasuredChunks.newBuilder().setChunkCount(chunkCount);
+        for (int chunk = ChunkMeasurement.findNextChunk(state, 0);
+                chunk >= 0;
+                chunk = ChunkMeasurement.findNextChunk(state, chunk + 1)) {
+            try (ChunkMeasurement measurement = new ChunkMeasurement(state, chunk)) {
+                measurement.readPage(Integer.MAX_VALUE, byteCount -> {});
+                scheduler.waitUntil(() -> measurement.findResult() != null, TIMEOUT_MS);
+                results.addChunks(measurement.findResult());
+            }
+        }
+        return results.build();
     }
 
     void restoreFromCheckpoint() {
