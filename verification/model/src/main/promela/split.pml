@@ -60,7 +60,7 @@ byte writtenPosition;
 bool isWritten;
 
 /* These live within one d_step. */
-byte scaled, eachBit, eachShard;
+byte applied, scaled, eachBit, eachShard;
 
 #define chunkOf(position, atLevel) ((position) >> (MAX_LEVEL - (atLevel)))
 #define isFrozen(s, c) (shards[s].phase == OPEN && shards[s].chunk == (c))
@@ -137,26 +137,25 @@ inline EndMove() {
 
 /* ---- Shard: DirectiveActions, WriteRecords ---- */
 
-/* Commits and drops come first, then the split, then new copies. */
-inline ApplyDirective(s, v) {
-  printf("STEP ApplyDirective shard=%d version=%d\n", s, v);
-  shards[s].version = v;
-#define listed lists[shards[s].version]
+/* Commits and drops come first, then the split, then new copies. The list is that of version applied. */
+inline ApplyDirective(s) {
+  printf("STEP ApplyDirective shard=%d version=%d\n", s, applied);
+  shards[s].version = applied;
   if
-  :: listed.phase == COMMITTED && shards[s].move == listed.move && shards[s].phase == OPEN ->
+  :: lists[applied].phase == COMMITTED && shards[s].move == lists[applied].move && shards[s].phase == OPEN ->
      shards[s].owned = shards[s].owned ^ BIT(shards[s].chunk);
      shards[s].recordChunks = shards[s].recordChunks | preparedRecordChunks
   :: else
   fi;
-  markGoal(ShardSkipsSplit, listed.level == shards[s].level + 2);
-  scaleChunks(shards[s].owned, shards[s].level, listed.level);
+  markGoal(ShardSkipsSplit, lists[applied].level == shards[s].level + 2);
+  scaleChunks(shards[s].owned, shards[s].level, lists[applied].level);
   shards[s].owned = scaled;
-  scaleChunks(shards[s].recordChunks, shards[s].level, listed.level);
+  scaleChunks(shards[s].recordChunks, shards[s].level, lists[applied].level);
   shards[s].recordChunks = (HAS_RACE(record_follows_one_half) -> scaled & -scaled : scaled);
-  shards[s].level = listed.level;
-  shards[s].move = listed.move;
-  shards[s].phase = listed.phase;
-  shards[s].chunk = listed.chunk
+  shards[s].level = lists[applied].level;
+  shards[s].move = lists[applied].move;
+  shards[s].phase = lists[applied].phase;
+  shards[s].chunk = lists[applied].chunk
 }
 
 #define canPrepare (current.phase == OPEN && hasPhase(0, OPEN) && hasPhase(1, OPEN))
@@ -206,7 +205,8 @@ inline finishStep() {
   }
   scaled = 0;
   eachBit = 0;
-  eachShard = 0
+  eachShard = 0;
+  applied = 0
 }
 
 inline clearProposal() {
@@ -241,9 +241,9 @@ proctype Chunk(byte c) {
 
 proctype Shard(byte s) {
   do
-  :: ACTION(shards[s].version < lastVersion, ApplyDirective(s, shards[s].version + 1))
-  :: ACTION(shards[s].version + 1 < lastVersion, ApplyDirective(s, shards[s].version + 2))
-  :: ACTION(shards[s].version < lastVersion, ApplyDirective(s, lastVersion))
+  :: ACTION(shards[s].version < lastVersion, applied = shards[s].version + 1; ApplyDirective(s))
+  :: ACTION(shards[s].version + 1 < lastVersion, applied = shards[s].version + 2; ApplyDirective(s))
+  :: ACTION(shards[s].version < lastVersion, applied = lastVersion; ApplyDirective(s))
   :: ACTION(canWrite(s), Write(s))
   :: ACTION(hasStatus, Snapshot(s))
   od

@@ -14,7 +14,7 @@ public final class LayoutOptions {
     @Option(
             names = "--chunks",
             paramLabel = "N",
-            description = "Chunk count, which cannot change (default: 128 for each shard).")
+            description = "Initial chunk count, which splits double (default: 128 for each shard).")
     private @Nullable Integer chunkCount;
 
     @Option(names = "--initial-shards", paramLabel = "K", description = "Begin with all chunks on the first K shards.")

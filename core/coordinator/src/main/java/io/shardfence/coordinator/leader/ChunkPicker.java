@@ -54,7 +54,7 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
         return -1;
     }
 
-    /** Returns {@code chunk}, or a later one if a job reserves it or it falls under another rule. */
+    /** Returns {@code chunk}, or a later one if it is pinned, a job reserves it or it falls under another rule. */
     private int skipExcludedChunks(int chunk) {
         ActiveJob job = context.state().jobs.findReservation(chunk, chunk + 1);
         if (job != null) {
@@ -62,7 +62,7 @@ record ChunkPicker(LeaderContext context, MoveOpener opener, PlacementRules.@Nul
         }
         PlacementRules.Rule matchingRule = context.state().placementRules.findRule(chunk);
         if (Objects.equals(matchingRule, rule)) {
-            return chunk;
+            return opener.getPinnedChunks().isPinned(chunk) ? chunk + 1 : chunk;
         }
         return matchingRule == null ? chunk + 1 : matchingRule.end();
     }

@@ -94,6 +94,11 @@ final class HotChunkMover {
             return false;
         }
         opener.openSingleMove(hot.chunk(), recipient, "");
+        rates.getRate(hot.shard()).minRatesByChunk().forEach((chunk, rate) -> {
+            if (rate >= hot.rate()) {
+                opener.getPinnedChunks().pinChunk(chunk);
+            }
+        });
         ratesByServer.addTo(getLeader(hot.shard()), -hot.rate());
         ratesByServer.addTo(getLeader(recipient), hot.rate());
         return true;

@@ -23,6 +23,7 @@ final class MoveOpener {
     private final Proposer proposer;
     private final ShardLoads loads;
     private final RecipientHealth recipientHealth;
+    private final PinnedChunks pinnedChunks;
     private final IntLinkedOpenHashSet proposedChunks = new IntLinkedOpenHashSet();
     private final Map<String, Integer> unloggedSlotsByJob = new LinkedHashMap<>();
     private int unloggedSlotCount;
@@ -33,6 +34,11 @@ final class MoveOpener {
         this.proposer = proposer;
         this.loads = loads;
         recipientHealth = new RecipientHealth(context);
+        pinnedChunks = new PinnedChunks(context);
+    }
+
+    PinnedChunks getPinnedChunks() {
+        return pinnedChunks;
     }
 
     RecipientHealth getRecipientHealth() {
