@@ -69,7 +69,7 @@ byte applied, scaled, eachBit, eachShard;
 inline scaleChunks(set, fromLevel, toLevel) {
   scaled = 0;
   FOR_EACH(eachBit, BIT(toLevel)) {
-    scaled = scaled | (CONTAINS(set, eachBit >> (toLevel - fromLevel)) -> BIT(eachBit) : 0)
+    scaled = scaled | (CONTAINS(set, eachBit >> ((toLevel) - (fromLevel))) << eachBit)
   }
   skip
 }
@@ -92,7 +92,7 @@ inline Split() {
   printf("STEP Split level=%d\n", current.level + 1);
   current.phase = (HAS_RACE(split_keeps_copies) -> current.phase : ABSENT);
   FOR_EACH(eachShard, SHARDS) {
-    scaleChunks(chunkMap[eachShard], current.level, (current.level + 1));
+    scaleChunks(chunkMap[eachShard], current.level, current.level + 1);
     chunkMap[eachShard] = scaled
   }
   current.level++;
@@ -182,7 +182,10 @@ inline Snapshot(s) {
   printf("STEP Snapshot shard=%d\n", s);
   markGoal(SnapshotPrecedesSplit, shards[s].level < statusLevel);
   check(SnapshotsMatchOwners, shards[s].level <= statusLevel);
-  scaleChunks(shards[s].owned, (HAS_RACE(snapshot_ignores_lag) -> statusLevel : shards[s].level), MAX_LEVEL);
+  if
+  :: HAS_RACE(snapshot_ignores_lag) -> scaleChunks(shards[s].owned, statusLevel, MAX_LEVEL)
+  :: else -> scaleChunks(shards[s].owned, shards[s].level, MAX_LEVEL)
+  fi;
   check(SnapshotsMatchOwners, scaled == ownedPositions[s])
 }
 

@@ -16,6 +16,7 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.workload.KeySpace;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -41,7 +42,8 @@ class SplitScenariosTest {
         assertThat(cluster.getTopology().getChunkCount()).isEqualTo(CHUNK_COUNT);
 
         simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
-        readKeys(hotKeys, 60_000);
+        readUntilHotKeysAreSpread();
+        readKeys(hotKeys, 10_000);
 
         assertThat(countOwners(hotKeys)).isGreaterThan(1);
         simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
@@ -72,8 +74,7 @@ class SplitScenariosTest {
     @Test
     void clientWithTheInitialChunkCountLearnsBothHalvesWithoutACoordinator() {
         simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
-        readKeys(hotKeys, 70_000);
-        assertThat(countOwners(hotKeys)).isGreaterThan(1);
+        readUntilHotKeysAreSpread();
         simulation.requireOutcome(Commands.createStop("stop", "default", true), OUTCOME_STATUS_OK);
         cluster.getMembers().stream()
                 .filter(SimulatedNode::isCoordinator)
@@ -95,6 +96,13 @@ class SplitScenariosTest {
                     simulation.getRecorder().executeOperation(client, OperationType.SET, key, 5_000, callback));
             assertThat(result.isFailure()).isFalse();
         }
+    }
+
+    private void readUntilHotKeysAreSpread() {
+        simulation.waitWhile(() -> {
+            readKeys(hotKeys, 1_000);
+            return countOwners(hotKeys) > 1 ? Optional.empty() : Optional.of("one shard owns all hot keys");
+        });
     }
 
     private void readKeys(List<Integer> batch, long durationMs) {
