@@ -44,8 +44,8 @@ final class ChunkSplitter {
                 "the mean chunk exceeds the split size" + (blocker == null ? "" : "; the split waits for " + blocker));
     }
 
-    void proposeSplitIfDue(boolean isWindowOpen) {
-        sampleLoad();
+    void proposeSplitIfDue(boolean isWindowOpen, boolean areReplicasSettled) {
+        sampleLoad(isWindowOpen && areReplicasSettled);
         if (!proposing
                 && isWindowOpen
                 && context.state().splits.findBlocker() == null
@@ -83,13 +83,14 @@ final class ChunkSplitter {
                 .anyMatch(sinceMs -> context.getNowMs() - sinceMs >= OperationRates.PERIOD_MS);
     }
 
-    private void sampleLoad() {
+    private void sampleLoad(boolean canMoveHotChunks) {
         if (context.getNowMs() < nextLoadSampleMs) {
             return;
         }
         nextLoadSampleMs = context.getNowMs() + LOAD_SAMPLE_INTERVAL_MS;
         List<Integer> shards = context.state().membership.getActiveShards();
-        boolean canSpread = shards.size() > 1
+        boolean canSpread = canMoveHotChunks
+                && shards.size() > 1
                 && allowsSplit(context, MAX_HOT_CHUNKS_PER_SHARD * shards.size())
                 && context.state().canOpenMoves("")
                 && !context.state().copies.hasBalancerCopy();

@@ -205,7 +205,7 @@ public final class Leader implements StateListener {
         jobs.onTick();
         stopGrace.submitDueCalls();
         if (!stopGrace.isDelaying()) {
-            splitter.proposeSplitIfDue(balancer.isWindowOpen());
+            splitter.proposeSplitIfDue(balancer.isWindowOpen(), replicaRepair.isSettled());
             jobs.advanceJobs();
             balancer.openMoves(true);
             if (replicaRepair.isSettled() && balancer.isWindowOpen()) {
