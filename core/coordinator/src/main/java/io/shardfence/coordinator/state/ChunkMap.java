@@ -175,8 +175,9 @@ public final class ChunkMap {
 
     private void addChunks(int shard, int start, int end) {
         OwnedChunks owned = getOwnedChunks(shard);
-        if (end - start == 1) {
+        if (end - start <= 2) {
             owned.chunks.add(start);
+            owned.chunks.add(end - 1);
         } else {
             owned.chunks.add((long) start, (long) end);
         }

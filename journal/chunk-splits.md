@@ -1,0 +1,79 @@
+# Chunk splits
+
+## Problem
+
+The chunk count was fixed at 128 for each initial shard. A default cluster of 9 shards that grows to 100 TiB would have chunks of 89 GiB, so each
+move would be that large. A chunk with 50,000 writes a second was listed, but could only move whole.
+
+A chunk's index is its position times the count, divided by 2^64. That index is in the map, rules, history, routes, extents, copies, write records,
+size samples, snapshot headers and backup layers. Rows, changed keys, delete records and cursors are keyed by position.
+
+## Options
+
+Only the third was built. The others were rejected by reading the code, so they have no timings.
+
+| Option | For | Against |
+|---|---|---|
+| Split single chunks at any position, as CockroachDB and TiKV do | A hot chunk costs one more chunk. | Every structure above changes, and three stored formats. A route lookup becomes a search among 1.8 million bounds instead of a multiplication and an array read. |
+| Fix the indexes at 2^26 and make a chunk a run of them | No renumbering later. | The map and the route pages are arrays by index, so they become trees too, and all stored indexes still need one conversion. |
+| **Double the count** | The lookup and the write path stay as they are. Bounds nest exactly, for any count. | Load doubles every chunk. Chunks never merge. |
+
+Stores that order their keys need the first, because ranges grow unevenly. Hashed chunks grow together, and would all split within hours anyway.
+Under hashing a hot chunk is one key or tag, which nothing divides, or a collision of hot keys, which is likely only while chunks are few and doubling is cheap.
+So load may raise the count to 1,024 a shard, and no further. At our user's 4,500 a shard, load causes no split.
+
+## Moves in flight
+
+| Option | Verdict |
+|---|---|
+| Renumber open copies | The donor and the recipient apply the split at different times, so samples and write records would cross between counts. |
+| Open no moves until all have ended | Adds a waiting state, in which a slow move blocks drains and the shedding of a full disk. |
+| **Abort undecided moves in the same action** | Loses the bytes in flight, once each time the data doubles. No copy ever sees two counts. |
+
+A reshard may hold days of work, so it bars the split instead. So does a committed move that is not closed.
+A stop does not wait for shards to apply a split, because a dead shard would then block every stop. Readers scale a lagging shard's ranges instead.
+
+`split.pml` has six switches, one for each of these rules and for the write records, and Spin finds a counterexample for each. The model was written before the code, but it first
+compiled only after the simulator had run. It changed nothing in the design.
+
+## Chunk sizes
+
+This was the hard part. A sample's entry has a hash of its key that is independent of the position, so it cannot be assigned to a half.
+
+| Option | Verdict |
+|---|---|
+| Give each half every entry at half weight | Deleting all rows leaves half of the bytes counted. |
+| Give each half a constant and an empty sample | Overwrites count twice, which could cause the next split. |
+| Give each half every entry, and an offset that makes it begin at half | The shard's total stays exact and follows writes without bias. But a large tag is counted half in an empty chunk for ever. |
+| Read the rows while applying the entry | Stalls a shard for 280 GiB. |
+| **The offset, and then the leader reads each chunk and logs a new sample** | One paced read of the data for each doubling. |
+
+The entry also carries the inherited sample as of the read, and applying it replays the difference. So writes in between count as far as the inherited sample saw them.
+
+## Backups
+
+Scaling older layers in the reader would have changed the repository's format, and a full backup after each split would cost our user 110 TiB.
+Instead the first backup after a split writes renumbered copies of its base's layer files, which name the same parts. Version 0.4.0 verifies such a backup.
+
+## Wrong guesses
+
+- The existing move of hot chunks was expected to finish the job. In the simulator the half moved, and within seconds the balancer evened out the bytes by
+  moving **that same chunk back**. Separated chunks are now pinned for 10 minutes, in the leader's memory.
+- On real processes a replica repair delayed that move, and the chunks split again for nothing. Load now counts only while hot chunks may move.
+
+## Runs
+
+On a busy machine, so the latencies are no results.
+
+Version 0.4.0 wrote 1.2 GiB into 6 chunks on 6 servers, and took a backup. This version opened it under a hold. One server was killed, and clients sent 12,600 writes a second to 256 keys within 1/24 of the positions.
+
+| Time after `start` | Chunks | Largest | Busiest shard, writes a second |
+|---|---|---|---|
+| Before | 6 | 224 MiB | 12,600 |
+| 2 s | 24 | 60 MiB | 12,600 |
+| 40 s | 48 | 30 MiB | 12,500 |
+| 100 s | 96 | 15 MiB | 3,500 |
+| 130 s | 192 | 7.5 MiB | Not recorded |
+
+None of 2.1 million writes failed, and every row read back right. The slowest pipeline of 64 writes took 70 ms, and one took 68 ms before any split.
+The next backup was incremental, with 256 changes in 2.7 KiB. The last split was marginal: the busiest shard was near 1.75 times the mean.
