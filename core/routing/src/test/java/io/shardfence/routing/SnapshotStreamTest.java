@@ -180,6 +180,7 @@ class SnapshotStreamTest {
     }
 
     private Sent<ShardQuery> answerQuery(ShardQueryReply.Builder reply) {
+        reply.setChunkCount(ScriptedCluster.CHUNK_COUNT);
         Sent<ShardQuery> sent = cluster.takeNext(cluster.queries);
         cluster.sendQueryReply(sent, reply.setCode(ResultCode.RESULT_CODE_OK));
         return sent;
