@@ -2,6 +2,7 @@ package io.shardfence.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StorePage;
@@ -35,8 +36,10 @@ final class RandomStoreRun {
     private final List<IngestedTable> ingestedTables = new ArrayList<>();
     private final List<OpenSnapshot> snapshots = new ArrayList<>();
     private final List<PendingRead> pendingReads = new ArrayList<>();
+    private final Map<ByteString, OpenSnapshot> checkpoints = new HashMap<>();
     private NavigableMap<byte[], byte[]> model = createMap();
     private StateStore store;
+    private int recoveredCheckpointCount;
     private int batchIndex;
     private int durableBatchIndex;
 
@@ -77,6 +80,18 @@ final class RandomStoreRun {
         }
     }
 
+    /** The next restart checks it against the present rows, if it has survived. */
+    void openCheckpoint() {
+        commit();
+        KeyRange range = createRange();
+        ByteString label = ByteString.copyFromUtf8(Integer.toString(checkpoints.size()));
+        checkpoints.put(label, new OpenSnapshot(store.openCheckpoint(range, label), range, selectRows(model, range)));
+    }
+
+    int getRecoveredCheckpointCount() {
+        return recoveredCheckpointCount;
+    }
+
     void restart() {
         store = binding.restart();
         snapshots.clear();
@@ -95,6 +110,12 @@ final class RandomStoreRun {
         committedModels.put(recoveredIndex, new TreeMap<>(model));
         batchIndex = recoveredIndex;
         durableBatchIndex = recoveredIndex;
+        store.recoverCheckpoints().forEach((label, snapshot) -> {
+            OpenSnapshot original = checkpoints.get(label);
+            checkPage(new OpenSnapshot(snapshot, original.range(), original.model()));
+            snapshot.close();
+            recoveredCheckpointCount++;
+        });
     }
 
     private void allowEarlyIngestion(NavigableMap<byte[], byte[]> expected, NavigableMap<byte[], byte[]> table) {

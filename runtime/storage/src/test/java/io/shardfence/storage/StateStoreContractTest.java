@@ -44,6 +44,21 @@ class StateStoreContractTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"fake", "rocksdb"})
+    void checkpointsKeepTheirRowsThroughRandomCallsAndCrashes(String name) {
+        try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
+            RandomStoreRun run = new RandomStoreRun(binding, 3);
+            for (int step = 0; step < STEP_COUNT; step++) {
+                run.runStep();
+                if (step % 50 == 0) {
+                    run.openCheckpoint();
+                }
+            }
+            assertThat(run.getRecoveredCheckpointCount()).isGreaterThan(10);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "rocksdb"})
     void readOmitsTheValuesBeyondItsLimit(String name) {
         try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
             StateStore store = binding.restart();

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,14 +65,12 @@ final class Checkpoints {
     /** Runs on the writer thread, with empty memtables. */
     void createCheckpoint(Path directory, KeyRange range, ByteString label) {
         StateDatabase database = context.database();
-        // A file that a compaction adds meanwhile only takes space.
-        List<LiveTable> tables = database.listTables();
         runOrLog("create", directory, () -> {
             DurableFiles.createDirectories(root);
             try (Checkpoint checkpoint = Checkpoint.create(database.rocks)) {
                 checkpoint.createCheckpoint(directory.toString());
             }
-            context.threads().checkpointer.submit(() -> completeCheckpoint(directory, range, label, tables));
+            context.threads().checkpointer.submit(() -> completeCheckpoint(directory, range, label));
         });
     }
 
@@ -112,16 +112,29 @@ final class Checkpoints {
         recoveredSources.forEach(CheckpointRowSource::closeDatabase);
     }
 
-    private void completeCheckpoint(Path directory, KeyRange range, ByteString label, List<LiveTable> tables) {
+    private void completeCheckpoint(Path directory, KeyRange range, ByteString label) {
         directories.add(directory);
         runOrLog("complete", directory, () -> {
-            for (LiveTable table : tables) {
-                if (!table.range().overlaps(range) && !table.range().contains(StoreRecord.KEY)) {
-                    Files.deleteIfExists(directory.resolve(table.path().toFile().getName()));
-                }
-            }
+            unlinkUnneededTables(directory, range);
             DurableFiles.replaceFile(directory.resolve(DESCRIPTION_FILE), encodeDescription(directory, range, label));
         });
+    }
+
+    /** An iterator also opens all of level 0, and in each other level the first file beyond its range. */
+    private void unlinkUnneededTables(Path directory, KeyRange range) throws RocksDBException, IOException {
+        try (RocksDB checkpoint = RocksDB.openReadOnly(context.database().checkpointOptions, directory.toString())) {
+            Set<Integer> endedLevels = new HashSet<>();
+            for (LiveTable table : StateDatabase.listTables(checkpoint)) {
+                boolean isFirstBeyond = Arrays.compareUnsigned(table.range().start(), range.end()) >= 0
+                        && endedLevels.add(table.level());
+                if (table.level() > 0
+                        && !isFirstBeyond
+                        && !table.range().overlaps(range)
+                        && !table.range().contains(StoreRecord.KEY)) {
+                    Files.delete(directory.resolve(table.path().toFile().getName()));
+                }
+            }
+        }
     }
 
     private void recoverCheckpoint(Path directory, Map<ByteString, StoreSnapshot> snapshots) throws IOException {

@@ -164,6 +164,10 @@ final class StateDatabase {
 
     /** Returns the table files by level, and by key within a level. */
     List<LiveTable> listTables() {
+        return listTables(rocks);
+    }
+
+    static List<LiveTable> listTables(RocksDB rocks) {
         return rocks.getLiveFilesMetaData().stream()
                 .map(LiveTable::new)
                 .sorted(Comparator.comparingInt(LiveTable::level)

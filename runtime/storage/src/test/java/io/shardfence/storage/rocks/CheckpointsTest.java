@@ -44,6 +44,12 @@ class CheckpointsTest {
             driver.loadRows(storageId, ROW_COUNT);
         }
         driver.compactAllLevels();
+        // Adds files beyond the range, in levels that have none within it.
+        driver.loadRows(2, ROW_COUNT);
+        driver.loadRows(2, ROW_COUNT);
+        driver.pollUntil(() -> driver.store.getDatabase().listTables().stream()
+                .anyMatch(table -> table.level() > 0 && !table.isInLastLevel()));
+        driver.loadRows(2, 1);
         // This snapshot keeps the deleted rows in the files, without a tombstone.
         driver.store.openSnapshot(RANGE);
         driver.deleteRange(StoreDriver.createRange(1, 0, DELETED_ROW_COUNT));
@@ -59,13 +65,19 @@ class CheckpointsTest {
 
     @Test
     void checkpointKeepsOnlyItsRangeThroughRestartsUntilItIsClosed() {
-        assertThat(listFiles(".*sst").stream().mapToLong(File::length).sum()).isLessThan(ROW_COUNT * 1_100L);
+        assertThat(listFiles(".*sst"))
+                .extracting(File::getName)
+                .doesNotContainAnyElementsOf(driver.store.getDatabase().listTables().stream()
+                        .filter(table ->
+                                StoreDriver.createRange(0, 0, ROW_COUNT).encloses(table.range()))
+                        .map(table -> table.path().toFile().getName())
+                        .toList());
         driver.deleteRange(RANGE);
         driver.flush();
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             restartStore();
             snapshot = driver.store.recoverCheckpoints().get(LABEL);
-            driver.pollUntil(() -> driver.sumTableBytes() < 2.2 * ROW_COUNT * 1_000);
+            driver.pollUntil(() -> driver.store.getDatabase().estimateTableBytes(RANGE) < 100_000);
             assertOriginalRows();
         }
         snapshot.close();
