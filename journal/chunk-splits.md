@@ -77,3 +77,22 @@ Version 0.4.0 wrote 1.2 GiB into 6 chunks on 6 servers, and took a backup. This 
 
 None of 2.1 million writes failed, and every row read back right. The slowest pipeline of 64 writes took 70 ms, and one took 68 ms before any split.
 The next backup was incremental, with 256 changes in 2.7 KiB. The last split was marginal: the busiest shard was near 1.75 times the mean.
+
+Applying a split of 1.8 million chunks on 400 shards, in three alternating runs on the same busy machine. Saving the map took another 20 to 114 ms.
+
+| The shards' bitmaps are rebuilt | Contiguous owners, cold code | Random owners, warm code |
+|---|---|---|
+| **From the runs of the map** | 59, 65, 66 ms | 174, 153, 205 ms; once 371 |
+| From their former members | 222, 245, 209 ms | 73, 105, 93 ms |
+
+Neither wins both, so the shorter code stayed.
+
+## Checks
+
+Simulator seeds 1 to 7,000 pass, of which every second requests splits. Spin accepts the traces of 300 seeds. The black-box scenario `dense-split` passed with seeds 1 and 2.
+
+| Planted bug | Caught by |
+|---|---|
+| Copies outlive a split | Seed 2 |
+| The history ignores splits | Seed 2 |
+| A write record follows only the first half | `SplitTest`, but **none of 400 seeds**: it needs a retry that spans a split and then a move |
