@@ -67,7 +67,10 @@ public final class ReplicaPlacement {
     public List<Integer> placeShard(int replicaCount, Collection<Integer> candidates) {
         List<Integer> replicas = new ArrayList<>();
         while (replicas.size() < replicaCount) {
-            replicas.add(chooseServer(replicas, candidates, server -> countSharedShards(replicas, server))
+            replicas.add(chooseServer(
+                            replicas,
+                            candidates,
+                            server -> isScattered(server, candidates.size()) ? countSharedShards(replicas, server) : 0)
                     .orElseThrow(() -> new IllegalArgumentException(
                             replicaCount + " replicas need as many servers, but there are " + candidates.size())));
         }
@@ -207,12 +210,19 @@ public final class ReplicaPlacement {
                         .thenComparingInt(getTieBreaker));
     }
 
+    /**
+     * Each scattered replica brings two new peers, until all servers are peers. Further replicas share the first ones' peers
+     * again, because an event loop sends one message to each busy peer in each turn.
+     */
+    private boolean isScattered(int server, int serverCount) {
+        int scatteredCount = replicaCounts.get(server) - UNSCATTERED_REPLICA_COUNT;
+        return scatteredCount >= 0 && scatteredCount < serverCount / 2;
+    }
+
     private int countSharedShards(List<Integer> replicas, int server) {
-        return replicaCounts.get(server) < UNSCATTERED_REPLICA_COUNT
-                ? 0
-                : replicas.stream()
-                        .mapToInt(replica -> sharedShardCounts.get(getPairKey(replica, server)))
-                        .sum();
+        return replicas.stream()
+                .mapToInt(replica -> sharedShardCounts.get(getPairKey(replica, server)))
+                .sum();
     }
 
     private static long getPairKey(int server, int otherServer) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,22 @@ class ReplicaPlacementTest {
                         .average()
                         .orElseThrow())
                 .isGreaterThanOrEqualTo(minMeanPeerCount);
+    }
+
+    @Test
+    void mostShardsOfADenseServerShareAFewPeers() {
+        List<List<Integer>> placements =
+                new ReplicaPlacement(createNodes(16, 1), List.of()).placeShards(400, 3, listIds(16));
+
+        for (int server : listIds(16)) {
+            Map<Integer, Long> sharedCounts = placements.stream()
+                    .filter(replicas -> replicas.contains(server))
+                    .flatMap(List::stream)
+                    .filter(peer -> peer != server)
+                    .collect(Collectors.groupingBy(peer -> peer, Collectors.counting()));
+            assertThat(sharedCounts).hasSizeGreaterThanOrEqualTo(10);
+            assertThat(sharedCounts.values()).filteredOn(count -> count > 4).hasSizeLessThanOrEqualTo(4);
+        }
     }
 
     @Test
