@@ -276,16 +276,21 @@ final class OperationHandler {
                 server.replies().getReadScheduler().endStoreRead(0);
             }
         }
+        ReadScheduler readScheduler = server.replies().getReadScheduler();
         state.readRows(
                 batch.stream().map(StoreRead::row).toList(),
-                ReadScheduler.MAX_STORE_READ_BYTES,
+                readScheduler.beginStoreCall(batch.size()),
                 storeReads.trackRead(
                         values -> {
+                            readScheduler.endStoreCall();
                             for (int index = 0; index < batch.size(); index++) {
                                 finishRead(batch.get(index), term, values.get(index));
                             }
                         },
-                        () -> batch.forEach(this::abortRead)));
+                        () -> {
+                            readScheduler.endStoreCall();
+                            batch.forEach(this::abortRead);
+                        }));
     }
 
     private void abortRead(StoreRead read) {

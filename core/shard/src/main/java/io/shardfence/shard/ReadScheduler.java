@@ -17,10 +17,13 @@ final class ReadScheduler {
     /** Well below a router's timeout, so that it can ask again. */
     static final long MAX_WAIT_MS = 250;
 
-    /** With the next limit, bounds the values that the store is reading, whose sizes are unknown until it has. */
-    private static final int MAX_STORE_READ_COUNT = 128;
+    /** With the next two limits, bounds the values that the store is reading, whose sizes are unknown until it has. */
+    private static final int MAX_STORE_READ_COUNT = 1_024;
 
-    static final int MAX_STORE_READ_BYTES = 16 << 20;
+    /** The store returns the first value of a call whatever its size. */
+    private static final int MAX_STORE_CALL_COUNT = 128;
+
+    private static final int MAX_STORE_READ_BYTES = 16 << 20;
     private static final int MAX_PEER_WAITING_COUNT = 4_096;
     private static final int MAX_WAITING_COUNT = 16_384;
 
@@ -31,6 +34,7 @@ final class ReadScheduler {
     private long turnBytes;
     private boolean turnScheduled;
     private int storeReadCount;
+    private int storeCallCount;
     /** The size of the largest recent result, which each smaller one lowers a little. */
     private int expectedReadBytes = Limits.MAX_VALUE_BYTES;
 
@@ -74,8 +78,21 @@ final class ReadScheduler {
         }
     }
 
+    /** Counts a call with {@code readCount} begun reads, until {@link #endStoreCall}. Returns the bytes that it may return. */
+    long beginStoreCall(int readCount) {
+        storeCallCount++;
+        return Math.min(
+                MAX_STORE_READ_BYTES,
+                (long) readCount * Math.max(expectedReadBytes, MAX_STORE_READ_BYTES / MAX_STORE_READ_COUNT));
+    }
+
+    void endStoreCall() {
+        storeCallCount--;
+    }
+
     private boolean canStartRead() {
         return turnBytes < MAX_TURN_BYTES
+                && storeCallCount < MAX_STORE_CALL_COUNT
                 && storeReadCount < MAX_STORE_READ_COUNT
                 && (long) storeReadCount * expectedReadBytes < MAX_STORE_READ_BYTES;
     }

@@ -14,20 +14,33 @@ import org.rocksdb.Holder;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** Point reads. One that the overlay, a memtable or the block cache answers stays on the logic thread. */
+/**
+ * Point reads. The first few of a turn stay on the logic thread if a memtable or the block cache answers them. The others
+ * go to the reader threads together, at the end of the turn.
+ */
 final class PointReader {
     /** After copying this many bytes of values, a call leaves its other keys to the reader threads. */
     private static final int MAX_LOGIC_THREAD_BYTES = 4 << 20;
+
+    /**
+     * So few cached lookups take less time than the round trip to a reader. With one or two cores the
+     * readers would only take its time. See journal/point-reads.md.
+     */
+    private static final int MAX_LOGIC_THREAD_KEY_COUNT =
+            Runtime.getRuntime().availableProcessors() > 2 ? 8 : Integer.MAX_VALUE;
 
     private static final byte[] EMPTY_BUFFER = new byte[0];
 
     private final StateDatabase database;
     private final StoreThreads threads;
     private final BackgroundErrors errors;
+    private final AtomicInteger queuedKeyCount = new AtomicInteger();
     private final AtomicLong readCount = new AtomicLong();
     private final ConcurrentSkipListSet<Long> runningReadIds = new ConcurrentSkipListSet<>();
     private final DeletedRanges deletedRanges;
     private final Holder<byte[]> cachedValue = new Holder<>();
+    private final List<PendingKey> pendingKeys = new ArrayList<>();
+    private int turnKeyCount;
 
     PointReader(StateDatabase database, StoreThreads threads, BackgroundErrors errors, DeletedRanges deletedRanges) {
         this.deletedRanges = deletedRanges;
@@ -42,33 +55,58 @@ final class PointReader {
     }
 
     void read(Overlay overlay, List<byte[]> keys, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
-        Results results = new Results(keys.size(), maxBytes);
-        // The call itself counts as one, so that no reader completes the list before all have been submitted.
-        AtomicInteger pendingCount = new AtomicInteger(1);
+        Results results = new Results(keys.size(), maxBytes, onValues);
         for (int index = 0; index < keys.size(); index++) {
             KeyLookup lookup = overlay.lookUp(keys.get(index));
+            if (turnKeyCount++ == 0) {
+                threads.runOnLogicThread(this::finishTurn);
+            }
             if (!readFromMemory(lookup, results, index)) {
-                pendingCount.incrementAndGet();
-                int valueIndex = index;
-                threads.readers.submit(() -> errors.runReportingCorruption(
-                        () -> {
-                            results.setValue(
-                                    valueIndex,
-                                    results.hasCapacity(valueIndex) ? readBlocking(lookup) : readExistence(lookup));
-                            if (pendingCount.decrementAndGet() == 0) {
-                                threads.runOnLogicThread(() -> onValues.accept(results.values));
-                            }
-                        },
-                        () -> {}));
+                results.unreadCount.incrementAndGet();
+                pendingKeys.add(new PendingKey(lookup, results, index));
             }
         }
-        if (pendingCount.decrementAndGet() == 0) {
-            onValues.accept(results.values);
+        if (results.unreadCount.get() == 0) {
+            results.deliverValues();
         }
+    }
+
+    int getQueuedKeyCount() {
+        return queuedKeyCount.get();
     }
 
     long getOldestReadId() {
         return Objects.requireNonNullElse(runningReadIds.ceiling(0L), 0L);
+    }
+
+    /** The readers share the keys, so that one that waits for the disk delays no other key. */
+    private void finishTurn() {
+        turnKeyCount = 0;
+        List<PendingKey> keys = List.copyOf(pendingKeys);
+        pendingKeys.clear();
+        queuedKeyCount.addAndGet(keys.size());
+        AtomicInteger nextIndex = new AtomicInteger();
+        for (int count = Math.min(keys.size(), StoreThreads.READER_THREAD_COUNT); count > 0; count--) {
+            threads.readers.submit(() -> {
+                for (int index = nextIndex.getAndIncrement();
+                        index < keys.size();
+                        index = nextIndex.getAndIncrement()) {
+                    PendingKey key = keys.get(index);
+                    queuedKeyCount.decrementAndGet();
+                    errors.runReportingCorruption(() -> readPendingKey(key), () -> {});
+                }
+            });
+        }
+    }
+
+    private void readPendingKey(PendingKey key) throws RocksDBException {
+        Results results = key.results();
+        results.setValue(
+                key.index(),
+                results.hasCapacity(key.index()) ? readBlocking(key.lookup()) : readExistence(key.lookup()));
+        if (results.unreadCount.decrementAndGet() == 0) {
+            threads.runOnLogicThread(results::deliverValues);
+        }
     }
 
     /** Copies no value to the heap. */
@@ -107,7 +145,8 @@ final class PointReader {
         } else if (lookup.awaitIsInOverlay(threads)) {
             results.setValue(index, lookup.getOverlayValue());
             return true;
-        } else if (results.logicThreadByteCount >= MAX_LOGIC_THREAD_BYTES) {
+        } else if (turnKeyCount > MAX_LOGIC_THREAD_KEY_COUNT
+                || results.logicThreadByteCount >= MAX_LOGIC_THREAD_BYTES) {
             return false;
         }
         RangeMap<Long> ranges = deletedRanges.getPublishedRanges();
@@ -125,6 +164,8 @@ final class PointReader {
         return true;
     }
 
+    private record PendingKey(KeyLookup lookup, Results results, int index) {}
+
     private interface DatabaseRead {
         byte @Nullable [] readValue(byte[] key) throws RocksDBException;
     }
@@ -133,12 +174,19 @@ final class PointReader {
     private static final class Results {
         private final List<byte @Nullable []> values;
         private final long maxBytes;
+        private final Consumer<List<byte @Nullable []>> onValues;
+        private final AtomicInteger unreadCount = new AtomicInteger();
         private long byteCount;
         private long logicThreadByteCount;
 
-        Results(int keyCount, long maxBytes) {
+        Results(int keyCount, long maxBytes, Consumer<List<byte @Nullable []>> onValues) {
+            this.onValues = onValues;
             values = new ArrayList<>(Collections.nCopies(keyCount, null));
             this.maxBytes = maxBytes;
+        }
+
+        void deliverValues() {
+            onValues.accept(values);
         }
 
         synchronized boolean hasCapacity(int index) {

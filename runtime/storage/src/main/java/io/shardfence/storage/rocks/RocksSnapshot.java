@@ -46,30 +46,30 @@ final class RocksSnapshot implements StoreSnapshot {
             Consumer<StorePage> onPage,
             Consumer<StorePage> onDamage) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
-        List<byte[]> keys = new ArrayList<>();
-        List<byte[]> values = new ArrayList<>();
-        Runnable deliverIntactRows = () -> deliverPage(new StorePage(keys, values, null), onDamage);
-        submitCall(context.threads().pageReaders, deliverIntactRows, () -> {
-            long[] byteCount = {0};
-            byte[] nextKey = visitRows(checkedRanges, ReadOptions::new, (key, cursor) -> {
-                if (keys.size() >= maxRowCount || byteCount[0] >= maxBytes) {
-                    return false;
-                }
-                byte[] value = cursor.getValue();
-                keys.add(key);
-                values.add(value);
-                byteCount[0] += key.length + value.length;
-                return true;
+        referenceCount.incrementAndGet();
+        context.threads().pageReads.submitRead(() -> {
+            List<byte[]> keys = new ArrayList<>();
+            List<byte[]> values = new ArrayList<>();
+            Runnable[] delivery = {() -> onDamage.accept(new StorePage(keys, values, null))};
+            runCall(() -> {
+                long[] byteCount = {0};
+                byte[] nextKey = visitRows(checkedRanges, ReadOptions::new, (key, cursor) -> {
+                    if (keys.size() >= maxRowCount || byteCount[0] >= maxBytes) {
+                        return false;
+                    }
+                    byte[] value = cursor.getValue();
+                    keys.add(key);
+                    values.add(value);
+                    byteCount[0] += key.length + value.length;
+                    return true;
+                });
+                delivery[0] = () -> onPage.accept(new StorePage(keys, values, nextKey));
             });
-            deliverPage(new StorePage(keys, values, nextKey), onPage);
-        });
-    }
-
-    private void deliverPage(StorePage page, Consumer<StorePage> callback) {
-        context.threads().runOnLogicThread(() -> {
-            if (!closed) {
-                callback.accept(page);
-            }
+            return () -> {
+                if (!closed) {
+                    delivery[0].run();
+                }
+            };
         });
     }
 
@@ -83,10 +83,13 @@ final class RocksSnapshot implements StoreSnapshot {
         List<KeyRange> checkedRanges = checkRanges(ranges);
 
         context.database().moves.recordActivity();
-        submitCall(context.threads().exporters, () -> {}, () -> {
-            Export export = writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes);
-            context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
-        });
+        referenceCount.incrementAndGet();
+        context.threads()
+                .exporters
+                .submit(() -> runCall(() -> {
+                    Export export = writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes);
+                    context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
+                }));
     }
 
     @Override
@@ -136,20 +139,17 @@ final class RocksSnapshot implements StoreSnapshot {
         return null;
     }
 
-    private void submitCall(StoreThreads.Pool pool, Runnable onDamage, StoreThreads.Task call) {
-        referenceCount.incrementAndGet();
-        pool.submit(() -> {
-            try {
-                if (!closed) {
-                    context.errors().runReportingCorruption(call, onDamage);
-                }
-            } catch (RowSource.UnreadableException e) {
-                LoggerFactory.getLogger(RocksStateStore.class).warn("{}", e.getMessage());
-                onDamage.run();
-            } finally {
-                releaseReference();
+    /** Releases the reference that the submitter of {@code call} has taken. */
+    private void runCall(StoreThreads.Task call) throws RocksDBException, IOException {
+        try {
+            if (!closed) {
+                context.errors().runReportingCorruption(call, () -> {});
             }
-        });
+        } catch (RowSource.UnreadableException e) {
+            LoggerFactory.getLogger(RocksStateStore.class).warn("{}", e.getMessage());
+        } finally {
+            releaseReference();
+        }
     }
 
     private void releaseReference() {

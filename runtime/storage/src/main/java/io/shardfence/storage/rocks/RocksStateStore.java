@@ -250,7 +250,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     @Override
     public boolean isCongested() {
         return (isOverlayFull() && overlay.getOldestBatchAgeMs() >= CONGESTED_BATCH_AGE_MS)
-                || threads.readers.getQueuedTaskCount() >= CONGESTED_READ_COUNT;
+                || reader.getQueuedKeyCount() >= CONGESTED_READ_COUNT;
     }
 
     @Override

@@ -286,6 +286,9 @@ final class StateDatabase {
                         .setFilterPolicy(instance.registerResource(new BloomFilter(10)))
                         .setPartitionFilters(true)
                         .setCacheIndexAndFilterBlocks(true)
+
+                        // Every read checks every file of level 0.
+                        .setPinL0FilterAndIndexBlocksInCache(true)
                         .setPinTopLevelIndexAndFilter(true));
     }
 }

@@ -19,7 +19,7 @@ import org.rocksdb.RocksDBException;
 /** The background threads of a state store. A task that fails stops the logic, and no later task runs. */
 final class StoreThreads {
     /** Enough reads in flight to keep a solid-state disk busy. */
-    private static final int READER_THREAD_COUNT = 16;
+    static final int READER_THREAD_COUNT = 16;
 
     private static final int PAGE_THREAD_COUNT = 2;
     private static final int EXPORT_THREAD_COUNT =
@@ -32,6 +32,7 @@ final class StoreThreads {
 
     final Pool readers = new Pool("read", READER_THREAD_COUNT);
     final Pool pageReaders = new Pool("page", PAGE_THREAD_COUNT);
+    final PageReads pageReads = new PageReads(this);
     final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool reclaimer = new Pool("reclaim", 1);
     final Pool compactor = new Pool("compact", 1);
@@ -199,10 +200,6 @@ final class StoreThreads {
                 lowerPriority();
                 task.run();
             });
-        }
-
-        int getQueuedTaskCount() {
-            return executor.getQueue().size();
         }
     }
 }

@@ -281,7 +281,7 @@ final class StoreWriter {
         // Snapshots wait for this thread, so the delay would also stop scans and the copies of small chunks.
         while (database.level0Compactions.isRunning()
                 && !backlogged
-                && threads.pageReaders.getQueuedTaskCount() == 0
+                && !threads.pageReads.hasWaitingRead()
                 && System.nanoTime() - deadlineNs < 0) {
             database.moves.recordActivity();
             monitor.setIngestionWaiting(true);
