@@ -116,7 +116,7 @@ final class Follower {
         receivedIndex = Math.max(receivedIndex, Math.max(index, log.getBaseIndex()));
         group.snapshotReceiver.onLogMatch();
         epoch = Math.max(epoch, append.getEpoch());
-        group.commitThrough(Math.min(append.getCommitIndex(), receivedIndex));
+        group.commitThrough(Math.min(append.getCommitIndex(), receivedIndex), append.getMayDelayApply());
         if (append.getNeedsReply() || (append.getPayloadsCount() > 0 && index <= log.getDurableIndex())) {
             requestReply();
         }

@@ -198,7 +198,7 @@ final class Leader {
     void advanceCommitIndex() {
         long index = getQuorumValue(group.log.getDurableIndex(), Replicator::getCountedIndex);
         if (index >= firstIndex) {
-            group.commitThrough(index);
+            group.commitThrough(index, false);
         }
     }
 

@@ -329,7 +329,7 @@ final class RaftGroup implements Replica {
         requestFlush();
     }
 
-    void commitThrough(long index) {
+    void commitThrough(long index, boolean mayDelayApply) {
         long previousIndex = state.commitIndex;
         if (index > previousIndex) {
             state.commitIndex = index;
@@ -337,7 +337,11 @@ final class RaftGroup implements Replica {
                 // A later recovery then need not wait for the voters of the previous membership.
                 saveState();
             }
-            host.turns.requestApply(this);
+            if (mayDelayApply) {
+                host.turns.requestDelayedApply(this);
+            } else {
+                host.turns.requestApply(this);
+            }
             requestFlush();
         }
     }

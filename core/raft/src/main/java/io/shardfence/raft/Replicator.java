@@ -167,9 +167,7 @@ final class Replicator {
         while (canSendEntries() && reader.findPayload(nextIndex) != null) {
             sendEntries();
         }
-        // Coordinator followers apply at once. On shards the next append carries the commit index, or else a tick.
-        boolean commitUrgent = commitDue || group.id == Groups.COORDINATOR;
-        if (needsReply() || (commitUrgent && !probing && hasUnsentIndexes())) {
+        if (needsReply() || (isCommitUrgent() && !probing && hasUnsentIndexes())) {
             sendAppend(createAppend(Math.max(nextIndex - 1, log.getBaseIndex())));
         }
     }
@@ -283,6 +281,11 @@ final class Replicator {
         sendAppend(append);
     }
 
+    /** Coordinator followers apply at once. On shards the next append carries the commit index, or else a tick. */
+    private boolean isCommitUrgent() {
+        return commitDue || group.id == Groups.COORDINATOR;
+    }
+
     private boolean hasUnsentIndexes() {
         return sentCommitIndex < group.state.commitIndex || !sentRetention.equals(group.retention.getNeeds());
     }
@@ -299,6 +302,7 @@ final class Replicator {
                 .setStartsAtBase(previousIndex == log.getBaseIndex())
                 .setEpoch(epoch)
                 .setReadSequence(leader.reads.getSequence())
+                .setMayDelayApply(!isCommitUrgent())
                 .setNeedsReply(needsReply());
     }
 

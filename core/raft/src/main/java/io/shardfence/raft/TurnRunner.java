@@ -1,6 +1,7 @@
 package io.shardfence.raft;
 
 import io.shardfence.protocol.env.DeferredTask;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 
 /** After each batch of input: applies a bounded number of entries, then sends and syncs for all groups at once. */
 final class TurnRunner {
@@ -8,12 +9,20 @@ final class TurnRunner {
     private static final int MAX_APPLIED_ENTRIES_PER_GROUP = 64;
     private static final long MAX_APPLY_DURATION_MS = 3;
     private static final long STALL_POLL_INTERVAL_MS = 5;
+    /** A follower applies several entries in a row, while its state is in the processor's cache. See journal/peak-writes.md. */
+    private static final long APPLY_DELAY_MS = 40;
+
+    private static final int MAX_DELAYED_BYTES = 64 << 10;
 
     private final HostContext host;
     private final DeferredTask task;
     private final GroupQueue applicableGroups = new GroupQueue();
     private final GroupQueue changedGroups = new GroupQueue();
     private final GroupQueue activeGroups = new GroupQueue();
+
+    /** The followers that collect committed entries, with the time at which each applies them, in ascending order. */
+    private final Object2LongLinkedOpenHashMap<RaftGroup> applyTimesMs = new Object2LongLinkedOpenHashMap<>();
+
     private boolean running;
     private boolean continuationScheduled;
     private boolean stallPollScheduled;
@@ -35,6 +44,22 @@ final class TurnRunner {
         request();
     }
 
+    void requestDelayedApply(RaftGroup group) {
+        if (group.log.getUnappliedBytes() > MAX_DELAYED_BYTES) {
+            requestApply(group);
+        } else if (!applyTimesMs.containsKey(group)) {
+            applyTimesMs.put(group, host.scheduler.getNowMs() + APPLY_DELAY_MS);
+        }
+    }
+
+    private void releaseDelayedGroups() {
+        long nowMs = host.scheduler.getNowMs();
+        while (!applyTimesMs.isEmpty() && applyTimesMs.getLong(applyTimesMs.firstKey()) <= nowMs) {
+            requestApply(applyTimesMs.firstKey());
+            applyTimesMs.removeFirstLong();
+        }
+    }
+
     void requestFlush(RaftGroup group) {
         changedGroups.add(group);
         request();
@@ -42,6 +67,7 @@ final class TurnRunner {
 
     /** Ticks the groups that changed since the last tick or wait for something. Idle groups are not visited. */
     void tickActiveGroups() {
+        releaseDelayedGroups();
         activeGroups.drain(group -> {
             if (group.onTick()) {
                 activeGroups.add(group);
@@ -51,6 +77,7 @@ final class TurnRunner {
 
     private void runTurn() {
         running = true;
+        releaseDelayedGroups();
         // The disk works while entries are applied.
         host.syncer.flush();
         applyEntries();
