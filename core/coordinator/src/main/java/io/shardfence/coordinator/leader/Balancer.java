@@ -70,10 +70,11 @@ final class Balancer {
             queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
         }
         long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
-        fillSlots(queued, maxQueuedLoad);
-        while (opener.getFreeSlotCount() > 0 && queued.getMaxLoad() >= maxQueuedLoad) {
+
+        fillSlots(queued, maxQueuedLoad, minFreeCount);
+        while (opener.getFreeSlotCount() >= minFreeCount && queued.getMaxLoad() >= maxQueuedLoad) {
             maxQueuedLoad *= SERVER_QUEUE_GROWTH_FACTOR;
-            fillSlots(queued, maxQueuedLoad);
+            fillSlots(queued, maxQueuedLoad, minFreeCount);
         }
     }
 
@@ -96,7 +97,7 @@ final class Balancer {
         return surplusByShard;
     }
 
-    private void fillSlots(ServerTraffic queued, long maxQueuedLoad) {
+    private void fillSlots(ServerTraffic queued, long maxQueuedLoad, int minFreeCount) {
         createRounds(
                         loads.getRecentGrowthBytes(),
                         shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
@@ -105,7 +106,7 @@ final class Balancer {
                                 && queued.getReceivedLoad(shard) < maxQueuedLoad)
                 .forEachOrdered(round -> {
                     boolean opened = true;
-                    while (opened && opener.getFreeSlotCount() > 0) {
+                    while (opened && opener.getFreeSlotCount() >= minFreeCount) {
                         int recipient = round.findRecipient();
                         opened = recipient >= 0 && openBurst(round, recipient, queued) > 0;
                     }

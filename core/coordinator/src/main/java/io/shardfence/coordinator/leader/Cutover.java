@@ -18,9 +18,11 @@ final class Cutover {
 
     private final LeaderContext context;
     private final Proposer proposer;
+    private final MoveOpener opener;
     private final DirectiveSender directives;
 
-    Cutover(LeaderContext context, Proposer proposer, DirectiveSender directives) {
+    Cutover(LeaderContext context, Proposer proposer, DirectiveSender directives, MoveOpener opener) {
+        this.opener = opener;
         this.context = context;
         this.proposer = proposer;
         this.directives = directives;
@@ -116,7 +118,7 @@ final class Cutover {
             tracked.setStage(MoveStage.RECEIPTED);
         } else {
             tracked.setStage(MoveStage.DECIDING);
-            proposer.submitAction(CoordinatorAction.newBuilder().setCommitMove(tracked.createCommit()));
+            opener.commitMove(tracked);
         }
     }
 

@@ -61,7 +61,7 @@ public final class Leader implements StateListener {
         keptCopies = new KeptCopies(context, proposer, opener);
         balancerMeter = new ProgressMeter(context);
         rateRecorder = new CopyRateRecorder(context, proposer);
-        Cutover cutover = new Cutover(context, proposer, directives);
+        Cutover cutover = new Cutover(context, proposer, directives, opener);
         jobs = new JobDrivers(context, proposer, opener, cutover, loads, directives, keptCopies);
         moves = new MoveTracker(
                 context, directives, loads, cutover, jobs, balancerMeter, rateRecorder, opener.getRecipientHealth());
@@ -165,9 +165,10 @@ public final class Leader implements StateListener {
         }
         rollbackDetector.onReport(report);
         directives.onReport(report, !hadLeader || report.getRaftTerm() != previous.getRaftTerm());
+        int freeSlotCount = opener.getFreeSlotCount();
         moves.onReport(report);
         commands.onReport(report.getShard());
-        balancerDue |= report.getTerm() != previous.getTerm();
+        balancerDue |= report.getTerm() != previous.getTerm() || opener.getFreeSlotCount() > freeSlotCount;
         advanceTask.request();
     }
 

@@ -111,6 +111,15 @@ final class MoveOpener {
         proposeMove(open, copy.isScanned() ? 0 : 1, callback);
     }
 
+    /** Counts the move's slot as free at once, so that its successor opens in the same log entry. */
+    void commitMove(TrackedCopy tracked) {
+        int slotCount = tracked.copy.holdsSlot() ? 1 : 0;
+        unloggedSlotCount -= slotCount;
+        proposer.submitAction(
+                CoordinatorAction.newBuilder().setCommitMove(tracked.createCommit()),
+                result -> unloggedSlotCount += slotCount);
+    }
+
     private void proposeMove(OpenMove open, int slotCount, Consumer<ActionResult> callback) {
         countSlots(open.getJob(), slotCount);
         proposer.submitAction(CoordinatorAction.newBuilder().setOpenMove(open), result -> {
