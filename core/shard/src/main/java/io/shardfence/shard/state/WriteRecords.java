@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,12 +67,13 @@ final class WriteRecords {
         floors.recordEpoch(write.getEpoch());
         Session session = loadSession(write.getSession());
         session.floor = Math.max(session.floor, write.getSequenceFloor());
-        while (!session.records.isEmpty() && session.records.firstKey() < session.floor) {
-            WriteRecord finished = session.records.pollFirstEntry().getValue();
-            session.chainEnds.remove(finished.getChainStart(), finished.getSequence());
+        for (WriteRecord finished; (finished = session.records.pollBelow(session.floor)) != null; ) {
+            if (!session.chainEnds.isEmpty()) {
+                session.chainEnds.remove(finished.getChainStart(), finished.getSequence());
+            }
             recordCount--;
         }
-        WriteRecord record = session.records.get(write.getSequence());
+        WriteRecord record = session.records.findRecord(write.getSequence());
         if (record != null) {
             return record.getCode();
         }
@@ -103,10 +103,12 @@ final class WriteRecords {
     /** A record has no key, so it travels with every part of its chunk. One of another chunk's write is true, and harmless. */
     void splitChunks(int factor) {
         for (Session session : sessions.values()) {
-            session.records.replaceAll((sequence, record) -> record.toBuilder()
-                    .setChunk(record.getChunk() * factor)
-                    .setExtraChunkCount((record.getExtraChunkCount() + 1) * factor - 1)
-                    .build());
+            session.records
+                    .listRecords()
+                    .replaceAll(record -> record.toBuilder()
+                            .setChunk(record.getChunk() * factor)
+                            .setExtraChunkCount((record.getExtraChunkCount() + 1) * factor - 1)
+                            .build());
         }
         dirtySessions.addAll(sessions.keySet());
     }
@@ -114,7 +116,7 @@ final class WriteRecords {
     void exportRecords(Predicate<WriteRecord> filter, PrepareMove.Builder prepare) {
         prepare.setEvictionBound(evictionBound).setMaxEpoch(floors.getMaxEpoch());
         for (Session session : sessions.values()) {
-            for (WriteRecord record : session.records.values()) {
+            for (WriteRecord record : session.records.listRecords()) {
                 if (filter.test(record)) {
                     prepare.addWriteRecords(record);
                 }
@@ -137,11 +139,11 @@ final class WriteRecords {
         while (sessions.size() > maxSessionCount || recordCount > MAX_RECORD_COUNT) {
             long sessionId = sessions.firstLongKey();
             Session session = sessions.removeFirst();
-            for (WriteRecord record : session.records.values()) {
+            for (WriteRecord record : session.records.listRecords()) {
                 session.floor = Math.max(session.floor, record.getSequence() + 1);
                 evictionBound = Math.max(evictionBound, record.getFirstMapVersion() + 1);
             }
-            recordCount -= session.records.size();
+            recordCount -= session.records.listRecords().size();
             dirtySessions.add(sessionId);
             floors.putFloor(sessionId, session.floor);
         }
@@ -162,7 +164,7 @@ final class WriteRecords {
                                 .setSession(sessionId)
                                 .setSequenceFloor(session.floor)
                                 .setLastUse(session.lastUse)
-                                .addAllWriteRecords(session.records.values())
+                                .addAllWriteRecords(session.records.listRecords())
                                 .build()
                                 .toByteArray());
             }
@@ -174,7 +176,7 @@ final class WriteRecords {
     }
 
     private void insertRecord(Session session, WriteRecord record) {
-        if (session.records.put(record.getSequence(), record) == null) {
+        if (session.records.putRecord(record)) {
             recordCount++;
         }
         if (record.getChainStart() != 0) {
@@ -194,7 +196,7 @@ final class WriteRecords {
     }
 
     private static final class Session {
-        private final TreeMap<Long, WriteRecord> records = new TreeMap<>();
+        private final SortedRecords records = new SortedRecords();
         /** The highest sequence among the records of each chain of SETs, by the chain's start. */
         private final Long2LongOpenHashMap chainEnds = new Long2LongOpenHashMap(0);
 
