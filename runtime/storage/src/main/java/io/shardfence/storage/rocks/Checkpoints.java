@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -120,20 +119,14 @@ final class Checkpoints {
         });
     }
 
-    /** An iterator also opens all of level 0, and in each other level the first file beyond its range. */
-    private void unlinkUnneededTables(Path directory, KeyRange range) throws RocksDBException, IOException {
-        try (RocksDB checkpoint = RocksDB.openReadOnly(context.database().checkpointOptions, directory.toString())) {
-            Set<Integer> endedLevels = new HashSet<>();
-            for (LiveTable table : StateDatabase.listTables(checkpoint)) {
-                boolean isFirstBeyond = Arrays.compareUnsigned(table.range().start(), range.end()) >= 0
-                        && endedLevels.add(table.level());
-                if (table.level() > 0
-                        && !isFirstBeyond
-                        && !table.range().overlaps(range)
-                        && !table.range().contains(StoreRecord.KEY)) {
-                    Files.delete(directory.resolve(table.path().toFile().getName()));
-                }
-            }
+    private void unlinkUnneededTables(Path directory, KeyRange range) throws RocksDBException {
+        try (RocksDB checkpoint = RocksDB.open(context.database().checkpointOptions, directory.toString())) {
+            byte[] recordEnd =
+                    KeyRange.createClosed(StoreRecord.KEY, StoreRecord.KEY).end();
+            checkpoint.deleteFilesInRanges(
+                    checkpoint.getDefaultColumnFamily(),
+                    List.of(recordEnd, range.start(), range.end(), PreservedRows.FIRST_RESERVED_KEY),
+                    false);
         }
     }
 

@@ -101,9 +101,8 @@ final class StateDatabase {
             throw instance.createError("open", e);
         }
         exportOptions = createExportOptions();
-        // A checkpoint lacks the files of other ranges.
         checkpointOptions = createExportOptions()
-                .setParanoidChecks(false)
+                .setDisableAutoCompactions(true)
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setMaxOpenFiles(CHECKPOINT_OPEN_FILE_COUNT)
                 .setUseDirectReads(directIo);
@@ -164,10 +163,6 @@ final class StateDatabase {
 
     /** Returns the table files by level, and by key within a level. */
     List<LiveTable> listTables() {
-        return listTables(rocks);
-    }
-
-    static List<LiveTable> listTables(RocksDB rocks) {
         return rocks.getLiveFilesMetaData().stream()
                 .map(LiveTable::new)
                 .sorted(Comparator.comparingInt(LiveTable::level)
