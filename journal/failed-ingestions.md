@@ -22,6 +22,6 @@ The last entry of a copy in data directory 3 is both a file and the confirmation
 ## Evidence
 
 The simulator's fault `INGESTION_DAMAGE` loses, tears or corrupts every second verified file. In the first run of `dense-damage` after the change no server exited, but the scenario still failed:
-a file that was damaged in a later block went to level 0, and its server stayed lost. With [store replacement](store-replacement.md) it passed, in one run of 300,000 operations.
+a file that was damaged in a later block went to level 0, and its server stayed lost. With [store replacement](store-replacement.md) it passed with seeds 1 and 2.
 
 The unexplained `No such file` of the independent check has a likely relative: while concurrent readers each opened the file, a late one found it deleted. One reader now decides.

@@ -7,7 +7,11 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -55,6 +59,7 @@ class ClientInputTest {
                             0);
             simulation.getScheduler().runFor(1);
         }
+        abandonUnfinishedRestore();
 
         assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
                 .noneMatch(DataResult::isFailure);
@@ -83,6 +88,16 @@ class ClientInputTest {
             assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys()))
                     .noneMatch(DataResult::isFailure);
             node.getDisk().setCongested(false);
+        }
+    }
+
+    /** A random request can be a valid start of a restore, after which the shards rightly refuse reads. */
+    private void abandonUnfinishedRestore() {
+        RestoreRecord restore = simulation.readStatus().getRestore();
+        if (Restores.isUnfinished(restore)) {
+            Command.Builder command = Command.newBuilder().setId("abandon");
+            command.getAbandonRestoreBuilder().setVersion(restore.getVersion());
+            simulation.requireOutcome(command.build(), OutcomeStatus.OUTCOME_STATUS_OK);
         }
     }
 

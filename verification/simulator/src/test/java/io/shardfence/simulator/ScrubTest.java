@@ -318,7 +318,7 @@ class ScrubTest {
         assertThat(simulation.runOperations(OperationType.GET, simulation.getAllKeys()))
                 .noneMatch(DataResult::isFailure);
         assertThat(waitForStatus(status -> status.getDamagedReplicaCount() == 1).getProblems(0))
-                .contains("move the directory aside");
+                .contains("whole store, which it replaces once");
         assertThat(node.isRunning()).isTrue();
     }
 
