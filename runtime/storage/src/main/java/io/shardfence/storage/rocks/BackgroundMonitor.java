@@ -24,6 +24,9 @@ final class BackgroundMonitor {
     private static final long MIN_BYTES_PER_SECOND = 6 << 20;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
     private static final long RECLAIMING_BYTES_PER_SECOND = 64 << 20;
+    /** The mean rate falls below this about 6 s after one full file. */
+    private static final long IDLE_INGESTION_BYTES_PER_SECOND = 256 << 10;
+
     private static final long MIN_INGESTION_BYTES_PER_SECOND = 32 << 20;
 
     /** Whatever rate is requested, the compaction debt is paid within this time, and a memtable within the next. */
@@ -59,14 +62,13 @@ final class BackgroundMonitor {
     private long sampleTimeNs = System.nanoTime();
     private long writeBytesPerSecond;
     private long ingestedBytesPerSecond;
-    /** The rate at the last sample, without what reclamation and a waiting ingestion add. */
+    /** The rate at the last sample, without what reclamation adds. */
     private long baseBytesPerSecond;
 
     private volatile long requestedBytesPerSecond = DEFAULT_BYTES_PER_SECOND;
     private volatile DiskUsage usage = new DiskUsage(0, 0, 0, 0, 0);
     private int levelMultiplier = MIN_LEVEL_MULTIPLIER;
     private volatile long upperLevelBytes;
-    private volatile boolean ingestionWaiting;
     private volatile boolean throttling;
     private volatile boolean compactionBehind;
     private volatile boolean diskNearlyFull;
@@ -93,13 +95,6 @@ final class BackgroundMonitor {
         ingestedByteCount.addAndGet(byteCount);
     }
 
-    /** While an ingestion waits for a compaction, that gets twice the rate that ingestions had. */
-    void setIngestionWaiting(boolean waiting) {
-        if (ingestionWaiting != waiting) {
-            ingestionWaiting = waiting;
-            threads.monitor.submit(this::applyRate);
-        }
-    }
 
     void beginReclaiming() {
         reclaimingCount.incrementAndGet();
@@ -174,7 +169,13 @@ final class BackgroundMonitor {
         throttling = pressure > 0;
         boolean unpaced = throttling || isSpaceLow();
         database.compactionPriority.setUrgent(unpaced || level0FileCount > PACED_LEVEL0_FILE_COUNT);
-        baseBytesPerSecond = unpaced ? UNLIMITED_BYTES_PER_SECOND : computePacedRate(debtBytes, level0FileCount);
+        // Ingestions wait for a compaction of level 0, so it takes their place on the disk.
+        boolean ingesting = ingestedBytesPerSecond > IDLE_INGESTION_BYTES_PER_SECOND;
+        database.compactionPriority.setLevel0Urgent(ingesting);
+        long ingestionRate = ingesting && database.level0Compactions.isRunning()
+                ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond)
+                : 0;
+        baseBytesPerSecond = unpaced ? UNLIMITED_BYTES_PER_SECOND : Math.max(ingestionRate, computePacedRate(debtBytes, level0FileCount));
         applyRate();
         unlinks.updateRate(usage, transientBytes, isSpaceLow() || errors.isDiskFull(), reclaimingCount.get() > 0);
         threads.monitor.schedule(
@@ -231,10 +232,8 @@ final class BackgroundMonitor {
     }
 
     private void applyRate() {
-        long ingestionRate =
-                ingestionWaiting ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond) : 0;
         long reclaimingRate = reclaimingCount.get() > 0 && !database.moves.isActive() ? RECLAIMING_BYTES_PER_SECOND : 0;
-        database.rateLimiter.setBytesPerSecond(Math.max(baseBytesPerSecond, Math.max(ingestionRate, reclaimingRate)));
+        database.rateLimiter.setBytesPerSecond(Math.max(baseBytesPerSecond, reclaimingRate));
     }
 
     private void setDiskNearlyFull(boolean nearlyFull) {

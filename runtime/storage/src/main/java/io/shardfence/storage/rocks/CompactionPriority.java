@@ -7,19 +7,22 @@ import org.rocksdb.TableFileCreationInfo;
 import org.rocksdb.TableFileCreationReason;
 
 /**
- * Keeps the compaction threads at a low CPU priority, until writes would soon wait for them, as they do for flushes.
+ * Keeps the compaction threads at a low CPU priority, until writes or ingestions would soon wait for them, as they do for flushes.
  *
  * <p>Each call of a listener attaches its thread to the JVM, which restores the normal priority if the process has the
  * privilege. So this must be the last listener, and have every callback that the others have.
  */
 final class CompactionPriority extends AbstractEventListener {
+    private final Level0Compactions level0Compactions;
     private volatile boolean urgent;
+    private volatile boolean level0Urgent;
 
-    CompactionPriority() {
+    CompactionPriority(Level0Compactions level0Compactions) {
         super(
                 EnabledEventCallback.ON_COMPACTION_BEGIN,
                 EnabledEventCallback.ON_TABLE_FILE_CREATED,
                 EnabledEventCallback.ON_COMPACTION_COMPLETED);
+        this.level0Compactions = level0Compactions;
     }
 
     /** Takes effect at each thread's next file. */
@@ -27,25 +30,29 @@ final class CompactionPriority extends AbstractEventListener {
         this.urgent = urgent;
     }
 
+    void setLevel0Urgent(boolean level0Urgent) {
+        this.level0Urgent = level0Urgent;
+    }
+
     @Override
     public void onCompactionBegin(RocksDB unused, CompactionJobInfo compaction) {
-        applyPriority();
+        applyPriority(compaction.jobId());
     }
 
     @Override
     public void onTableFileCreated(TableFileCreationInfo file) {
         if (file.getReason() == TableFileCreationReason.COMPACTION) {
-            applyPriority();
+            applyPriority(file.getJobId());
         }
     }
 
     @Override
     public void onCompactionCompleted(RocksDB unused, CompactionJobInfo compaction) {
-        applyPriority();
+        applyPriority(compaction.jobId());
     }
 
-    private void applyPriority() {
-        if (!urgent) {
+    private void applyPriority(int jobId) {
+        if (!urgent && !(level0Urgent && level0Compactions.containsJob(jobId))) {
             StoreThreads.lowerPriority();
         }
     }

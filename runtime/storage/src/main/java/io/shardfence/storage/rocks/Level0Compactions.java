@@ -17,6 +17,10 @@ final class Level0Compactions extends AbstractEventListener {
         super(EnabledEventCallback.ON_COMPACTION_BEGIN, EnabledEventCallback.ON_COMPACTION_COMPLETED);
     }
 
+    boolean containsJob(int jobId) {
+        return jobIds.contains(jobId);
+    }
+
     boolean isRunning() {
         return !jobIds.isEmpty();
     }

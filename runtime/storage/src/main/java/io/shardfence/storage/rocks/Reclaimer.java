@@ -28,6 +28,7 @@ final class Reclaimer {
 
     private static final int MAX_DEFERRED_RANGE_COUNT = DeletedRanges.MAX_RANGE_COUNT / 4;
 
+    private static final int MAX_REMAINING_FILE_COUNT = 2;
     private static final int PIECES_PER_FILE = 32;
     private static final int MIN_DELETED_PIECE_COUNT = 4;
 
@@ -117,7 +118,8 @@ final class Reclaimer {
         }
         for (KeyRange range : splitRanges) {
             retireRange(range);
-            if (isUrgent(range)) {
+            // Files of level 0 are neither unlinked nor split.
+            if (isUrgent(range) || database.estimateTableBytes(range) >= MAX_REMAINING_FILE_COUNT * database.sizes.getTableFileBytes()) {
                 compactions.compactRange(range);
             }
         }

@@ -92,7 +92,7 @@ final class StateDatabase {
         this.moves = moves;
         this.instance = instance;
         level0Compactions = instance.registerResource(new Level0Compactions());
-        compactionPriority = instance.registerResource(new CompactionPriority());
+        compactionPriority = instance.registerResource(new CompactionPriority(level0Compactions));
         rateLimiter = instance.registerResource(new RateLimiter(INITIAL_BYTES_PER_SECOND, RATE_REFILL_PERIOD_US));
         try {
             fileManager = instance.registerResource(new SstFileManager(

@@ -284,10 +284,8 @@ final class StoreWriter {
                 && !threads.pageReads.hasWaitingRead()
                 && System.nanoTime() - deadlineNs < 0) {
             database.moves.recordActivity();
-            monitor.setIngestionWaiting(true);
             flusher.waitBriefly();
         }
-        monitor.setIngestionWaiting(false);
     }
 
     /** RocksDB removes the name that it is given, and the file's owner still needs its own. */
