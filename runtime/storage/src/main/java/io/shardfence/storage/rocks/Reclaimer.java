@@ -92,7 +92,11 @@ final class Reclaimer {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         threads.writer.submit(() -> {
             if (deletedRanges.hasRangeAbove(flusher.getDurableSequence())) {
-                flusher.request(() -> durable.complete(true));
+                monitor.beginReclaiming();
+                flusher.request(() -> {
+                    monitor.endReclaiming();
+                    durable.complete(true);
+                });
             } else {
                 durable.complete(true);
             }
