@@ -95,7 +95,6 @@ final class BackgroundMonitor {
         ingestedByteCount.addAndGet(byteCount);
     }
 
-
     void beginReclaiming() {
         reclaimingCount.incrementAndGet();
         threads.monitor.submit(this::applyRate);
@@ -175,7 +174,9 @@ final class BackgroundMonitor {
         long ingestionRate = ingesting && database.level0Compactions.isRunning()
                 ? Math.max(MIN_INGESTION_BYTES_PER_SECOND, 2 * ingestedBytesPerSecond)
                 : 0;
-        baseBytesPerSecond = unpaced ? UNLIMITED_BYTES_PER_SECOND : Math.max(ingestionRate, computePacedRate(debtBytes, level0FileCount));
+        baseBytesPerSecond = unpaced
+                ? UNLIMITED_BYTES_PER_SECOND
+                : Math.max(ingestionRate, computePacedRate(debtBytes, level0FileCount));
         applyRate();
         unlinks.updateRate(usage, transientBytes, isSpaceLow() || errors.isDiskFull(), reclaimingCount.get() > 0);
         threads.monitor.schedule(

@@ -123,7 +123,9 @@ final class Reclaimer {
         for (KeyRange range : splitRanges) {
             retireRange(range);
             // Files of level 0 are neither unlinked nor split.
-            if (isUrgent(range) || database.estimateTableBytes(range) >= MAX_REMAINING_FILE_COUNT * database.sizes.getTableFileBytes()) {
+            if (isUrgent(range)
+                    || database.estimateTableBytes(range)
+                            >= MAX_REMAINING_FILE_COUNT * database.sizes.getTableFileBytes()) {
                 compactions.compactRange(range);
             }
         }
