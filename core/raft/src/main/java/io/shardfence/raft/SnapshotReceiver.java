@@ -216,6 +216,10 @@ final class SnapshotReceiver {
         if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
             return;
         }
+        if (host.storeDamaged && !group.recovery.hasEnoughAnswers()) {
+            // The offer could come from a deposed leader, while the damaged stores alone have the later writes.
+            return;
+        }
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
         nodes.addAll(group.getMembers());
         nodes.addAll(group.state.contacts);

@@ -2,6 +2,8 @@ package io.shardfence.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IntactCopiesTest {
@@ -31,6 +33,31 @@ class IntactCopiesTest {
         assertThat(canDiscardStore(2)).isFalse();
         cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> canDiscardStore(2));
+    }
+
+    @Test
+    void deposedLeaderDoesNotStandInForKeptStoresThatHaveLaterWrites() {
+        TestCluster lagging = SnapshotTest.createWithLaggingNode();
+        lagging.restartNode(3);
+        lagging.waitForConvergence(TestCluster.GROUP);
+        TestNode deposed = lagging.waitForLeader();
+        deposed.process.pause();
+        lagging.isolateNodes(deposed.id);
+        lagging.waitForLeaderOtherThan(deposed.id);
+        lagging.commitCommands(10);
+        List<Integer> replaced = Stream.of(1, 2, 3).filter(node -> node != deposed.id).toList();
+        for (int node : replaced) {
+            lagging.restartWithEmptyDisk(node);
+            lagging.getNode(node).host.markStoreDamaged();
+        }
+
+        lagging.network.unblockAllLinks();
+        deposed.process.resume();
+
+        for (int step = 0; step < 1_000; step++) {
+            lagging.scheduler.runFor(10);
+            assertThat(replaced).noneMatch(node -> lagging.getNode(node).host.hasIntactCopy(TestCluster.GROUP));
+        }
     }
 
     private void damageStore(int node) {
