@@ -45,7 +45,8 @@ class IntactCopiesTest {
         lagging.isolateNodes(deposed.id);
         lagging.waitForLeaderOtherThan(deposed.id);
         lagging.commitCommands(10);
-        List<Integer> replaced = Stream.of(1, 2, 3).filter(node -> node != deposed.id).toList();
+        List<Integer> replaced =
+                Stream.of(1, 2, 3).filter(node -> node != deposed.id).toList();
         for (int node : replaced) {
             lagging.restartWithEmptyDisk(node);
             lagging.getNode(node).host.markStoreDamaged();

@@ -18,6 +18,9 @@ final class AbandonedWrites {
     /** By key hash, an upper bound on when the latest started write began. */
     private final long[] beginOrders = new long[SLOT_COUNT];
 
+    /** By key hash, {@link Caller#abandonmentOrder} at the start of that write. */
+    private final long[] callerOrders = new long[SLOT_COUNT];
+
     private long eventCount;
     private long nextRefreshMs = Long.MIN_VALUE;
     private int nextServerIndex;
@@ -36,9 +39,14 @@ final class AbandonedWrites {
     /** Runs when {@code write} gets its sequence. Returns false if it is abandoned, and a lower sequence may have begun later. */
     boolean recordStart(PendingOperation write) {
         int slot = HashCommon.mix(write.key.hashCode()) & (SLOT_COUNT - 1);
-        long order = write.isAbandoned() ? write.caller.abandonmentOrder : ++eventCount;
-        beginOrders[slot] = Math.max(beginOrders[slot], order);
-        return beginOrders[slot] == order;
+        // Two abandonments may be noted in any order, so theirs does not tell which caller's write began later.
+        long order = write.caller.abandonmentOrder;
+        if (write.isAbandoned() && beginOrders[slot] > order && callerOrders[slot] != order) {
+            return false;
+        }
+        beginOrders[slot] = ++eventCount;
+        callerOrders[slot] = order;
+        return true;
     }
 
     /** In a large cluster it asks the servers in turn, and the replies to other operations supply most times. */

@@ -111,6 +111,19 @@ class AbandonedWriteTest {
         assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
     }
 
+    /** A router that was paused may find the closes of two connections in any order. */
+    @Test
+    void abandonedWriteIsRefusedAfterTheNextOneOfAHalfClosedConnection() {
+        Caller nextCaller = abandonCaller(router);
+        Caller firstCaller = new Caller();
+        router.client().abandonWrites(firstCaller);
+
+        assertThat(runAbandonedSet(router, nextCaller)).isEqualTo(Status.OK);
+
+        assertThat(runAbandonedSet(router, firstCaller)).isEqualTo(Status.UNAVAILABLE);
+        assertThat(runAbandonedSet(router, nextCaller)).isEqualTo(Status.OK);
+    }
+
     private Caller abandonCaller(SimulatedClient client) {
         client.client().refreshServerTimes();
         simulation.getScheduler().runFor(100);
