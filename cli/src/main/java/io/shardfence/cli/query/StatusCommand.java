@@ -120,6 +120,10 @@ public final class StatusCommand extends ClusterCommand {
         Stream.concat(status.getPendingReplicaWorkList().stream(), status.getPendingChunkWorkList().stream())
                 .forEach(work -> text.add("Pending:  " + Text.escapeUnprintable(work)));
         status.getPlacementWarningsList().forEach(warning -> text.add("Warning:  " + Text.escapeUnprintable(warning)));
+        if (status.hasReplicaForecast()) {
+            text.add("Replicas: " + JobText.describeForecast(status.getReplicaForecast())
+                    + (status.hasReplicaWaitingFor() ? ", waiting for " + Text.escapeUnprintable(status.getReplicaWaitingFor()) : ""));
+        }
         if (status.hasBalancerForecast()) {
             text.add("Balancer: " + JobText.describeForecast(status.getBalancerForecast())
                     + (status.hasBalancerWaitingFor() ? ", waiting for " + status.getBalancerWaitingFor() : ""));

@@ -1,5 +1,7 @@
 package io.shardfence.transport;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import io.netty.channel.EventLoop;
 import io.shardfence.protocol.env.Scheduler;
 import java.time.Instant;
@@ -47,6 +49,12 @@ final class EventLoopScheduler implements Scheduler {
     @Override
     public void defer(Runnable task) {
         enqueue(deferredTasks, task);
+    }
+
+    @Override
+    public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(computation);
+        var unused = result.whenCompleteAsync((value, failure) -> runLogic(() -> callback.accept(result.join())), eventLoop);
     }
 
     /** Runs {@code task} after this turn's deferred tasks. */

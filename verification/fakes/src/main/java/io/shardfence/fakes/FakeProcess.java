@@ -1,5 +1,7 @@
 package io.shardfence.fakes;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import io.shardfence.protocol.env.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,11 @@ public final class FakeProcess implements Scheduler {
     @Override
     public void defer(Runnable task) {
         scheduleUs(deferDelayUs, task);
+    }
+
+    @Override
+    public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
+        schedule(FakeScheduler.COMPUTATION_DURATION_MS, () -> callback.accept(computation.get()));
     }
 
     /** Models a busy thread: input that arrives within {@code delayUs} is handled before a deferred task runs. */

@@ -1,5 +1,7 @@
 package io.shardfence.fakes;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import io.shardfence.protocol.env.Scheduler;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * a {@link Scheduler} it belongs to no process, so it has the true time and never pauses.
  */
 public final class FakeScheduler implements Scheduler {
+    /** Longer than a commit, so that the state can change during a background computation. */
+    static final long COMPUTATION_DURATION_MS = 20;
+
     /** The true wall clock at the start of every simulation. */
     public static final long EPOCH_US = 1_800_000_000_000_000L;
 
@@ -59,6 +64,11 @@ public final class FakeScheduler implements Scheduler {
     @Override
     public void defer(Runnable task) {
         scheduleUs(0, task);
+    }
+
+    @Override
+    public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
+        schedule(COMPUTATION_DURATION_MS, () -> callback.accept(computation.get()));
     }
 
     /** Runs events until {@code condition} holds, checking it after each. Returns false after {@code timeoutMs}. */

@@ -55,7 +55,7 @@ final class BalanceRound {
         // A shard that cannot take its share must not keep the other shards above the mean.
         long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
         this.shards = shards.stream()
-                .filter(shard -> loads.getLoad(shard) >= meanLoad || hasRoom(shard))
+                .filter(shard -> loads.getLoad(shard) >= meanLoad || loads.expectsRoom() || hasRoom(shard))
                 .toList();
         shardCount = this.shards.size();
         for (int shard : this.shards) {
@@ -69,7 +69,7 @@ final class BalanceRound {
         long minLoad = getMeanLoad();
         for (int shard : shards) {
             long load = loads.getMaxLoad(shard);
-            if (load < minLoad && canReceive.test(shard) && hasRoom(shard)) {
+            if (load < minLoad && canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasRoom(shard)) {
                 lightest = shard;
                 minLoad = load;
             }

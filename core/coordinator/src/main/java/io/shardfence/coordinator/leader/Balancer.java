@@ -143,7 +143,7 @@ final class Balancer {
     private Stream<BalanceRound> createRounds(long noiseBytes, IntPredicate canDonate, IntPredicate canReceive) {
         boolean isBalancing =
                 opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
-        Tolerance tolerance = new Tolerance(isBalancing ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
+        Tolerance tolerance = new Tolerance(isBalancing || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
         Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
                 .filter(rule -> rule.shards().size() > 1)
                 .map(rule -> createRound(rule, rule.shards().stream(), tolerance, canDonate, canReceive));

@@ -14,14 +14,14 @@ record BalancerQueries(
         ShardLoads loads,
         ProgressMeter meter,
         ChunkRepair chunkRepair,
-        ReplicaRepair replicaRepair) {
+        ReplicaProgress replicaProgress, ReplicaRepair replicaRepair) {
     /** Adds the moves in flight, the pending work and the forecast to {@code status}. Returns whether work remains to begin. */
     boolean describeBalancer(StatusReply.Builder status) {
         status.setMovesInFlight(opener.getMovesInFlight())
                 .addAllPendingReplicaWork(replicaRepair.describePendingWork())
                 .addAllPendingChunkWork(chunkRepair.describePendingWork())
                 .addAllPendingChunkWork(ChunkSplitter.describePendingWork(context, balancer.isWindowOpen()));
-        loads.updateWeights(replicaRepair);
+        replicaProgress.describeProgress(status);
         return describeMoves(status) || status.getPendingReplicaWorkCount() + status.getPendingChunkWorkCount() > 0;
     }
 

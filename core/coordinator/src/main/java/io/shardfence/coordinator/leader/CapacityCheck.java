@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.coordinator.state.JobPlan;
 import io.shardfence.coordinator.state.JobPlanner;
 import io.shardfence.coordinator.state.Membership;
@@ -25,6 +26,15 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
             return Optional.empty();
         }
         return command.hasDrain() ? checkDrain(command.getDrain().getShard()) : checkReshard(plan);
+    }
+
+    /** Keeps other moves and jobs from taking the room of an admitted reshard until its copies exist. The result releases it. */
+    Runnable reserveRoom(CoordinatorAction action) {
+        Command command = action.getBeginJob();
+        if (!command.hasReshard() || !action.getCapacityRefusal().isEmpty() || context.state().commands.isRecorded(command)) {
+            return () -> {};
+        }
+        return loads.reserveRoom(estimateReceivedBytes(new JobPlanner(context.state()).planJob(command)));
     }
 
     /** Returns the silent servers, and those without room or in maintenance if a new shard can do without them. */
@@ -53,14 +63,7 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
     private Optional<String> checkReshard(JobPlan plan) {
         DiskSpace space = loads.createDiskSpace();
-        Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
-        for (JobPlan.Transfer transfer : plan.transfers()) {
-            long byteCount = space.getRatios()
-                    .toStoredBytes(
-                            transfer.donor(), context.estimateByteCount(transfer.donor(), transfer.getChunkCount()));
-            getReplicas(transfer.recipient()).forEach(server -> bytesByServer.addTo(server, byteCount));
-        }
-        for (Int2LongMap.Entry needed : bytesByServer.int2LongEntrySet()) {
+        for (Int2LongMap.Entry needed : estimateReceivedBytes(plan).int2LongEntrySet()) {
             long roomBytes = space.getServerRoom(needed.getIntKey(), DiskSpace.HARD_LIMIT);
             if (needed.getLongValue() > roomBytes) {
                 return Optional.of(
@@ -73,7 +76,18 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         return Optional.empty();
     }
 
-    /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
+    private Int2LongMap estimateReceivedBytes(JobPlan plan) {
+        Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
+        for (JobPlan.Transfer transfer : plan.transfers()) {
+            long byteCount = loads.getDiskSpace().getRatios()
+                    .toStoredBytes(
+                            transfer.donor(), context.estimateByteCount(transfer.donor(), transfer.getChunkCount()));
+            getReplicas(transfer.recipient()).forEach(server -> bytesByServer.addTo(server, byteCount));
+        }
+return bytesByServer;
+}
+
+/** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
     private Optional<String> checkDrain(int shard) {
         DiskSpace space = loads.createDiskSpace();
         long totalBytes = space.getRatios()

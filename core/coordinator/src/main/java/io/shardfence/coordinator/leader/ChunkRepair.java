@@ -148,7 +148,7 @@ final class ChunkRepair {
     /** Returns the size bound of the move, or -1 if no shard that avoids {@code server} can take the chunk. */
     private long shedChunk(int chunk, int donor, int server) {
         List<Integer> allowed = DrainDriver.getAllowedRecipients(context.state(), chunk, donor).stream()
-                .filter(shard -> !context.state()
+                .filter(shard -> shard != donor && !context.state()
                         .getTopology()
                         .getShards(shard)
                         .getReplicasList()

@@ -59,9 +59,16 @@ final class CommandHandler {
 
     /** Returns false if the log refuses the command for now. */
     boolean submitCall(AdminCall call) {
-        return proposer.proposeNow(
-                createAction(call.getRequest().getCommand()),
-                result -> onApplied(call, Objects.requireNonNull(result.reply())));
+        CoordinatorAction action = createAction(call.getRequest().getCommand());
+        Runnable releaseRoom = capacity.reserveRoom(action);
+        boolean isProposed = proposer.proposeNow(action, result -> {
+            releaseRoom.run();
+            onApplied(call, Objects.requireNonNull(result.reply()));
+        });
+        if (!isProposed) {
+            releaseRoom.run();
+        }
+        return isProposed;
     }
 
     void recordStepDown(String id, String caller) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.Topologies;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
@@ -94,6 +95,21 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
                                                 .orElse("")
                         : "of " + groups.size() + " groups, " + unavailableCount + " cannot acknowledge a write and "
                                 + (failing.size() - unavailableCount) + " have no spare replica");
+    }
+
+    /** A member that a replica move adds or has removed impairs nothing while the other members leave a spare replica. */
+    boolean isImpaired(GroupCondition group) {
+        if (group.group() == Groups.COORDINATOR || group.getSpareCount() < 1) {
+            return !group.isAvailable() || group.hasUnusableMember();
+        }
+        ShardInfo shard = context.state().getTopology().getShards(group.group());
+        return group.members().stream().anyMatch(member -> member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
+    }
+
+    private boolean isInTransit(ShardInfo shard, MemberHealth member) {
+        int node = member.getNode();
+        return !shard.getReplicasList().contains(node)
+                || ( !member.getVoter() && context.liveness().isWorking(node) && member.getState() != ReplicaState.REPLICA_STATE_DISK_FULL);
     }
 
     /** A retired shard holds no row. It matters only that it can answer stale routes and snapshots. */

@@ -29,7 +29,8 @@ public final class Leader implements StateListener {
     private final Balancer balancer;
     private final ShardLoads loads;
     private final ReplicaRepair replicaRepair;
-    private final NodeRemovals removals;
+    private final ReplicaProgress replicaProgress;
+private final NodeRemovals removals;
     private final OperationRates operationRates;
     private final HotChunkMover hotChunkMover;
     private final ChunkSplitter splitter;
@@ -55,7 +56,8 @@ public final class Leader implements StateListener {
         directives = new DirectiveSender(context);
         loads = new ShardLoads(context);
         replicaRepair = new ReplicaRepair(context, loads);
-        removals = new NodeRemovals(context, loads, replicaRepair);
+        replicaProgress = new ReplicaProgress(context, replicaRepair);
+removals = new NodeRemovals(context, loads, replicaRepair);
         CapacityCheck capacity = new CapacityCheck(context, loads);
         opener = new MoveOpener(context, proposer, loads);
         keptCopies = new KeptCopies(context, proposer, opener);
@@ -88,7 +90,7 @@ public final class Leader implements StateListener {
                         moves,
                         directives,
                         new BalancerQueries(
-                                context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaRepair),
+                                context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaProgress, replicaRepair),
                         jobQueries),
                 jobQueries,
                 loads);
@@ -101,7 +103,7 @@ public final class Leader implements StateListener {
                 .setBeginTerm(BeginTerm.newBuilder().setLeaderNode(context.env().nodeId())));
         proposer.flushActions();
         moves.inheritCopies();
-        loads.updateWeights(replicaRepair);
+        
         loads.onTick();
         jobs.onTick();
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
@@ -200,8 +202,9 @@ public final class Leader implements StateListener {
     public void onTick() {
         operationRates.onTick();
         topologyDriver.onTick();
-        removals.onTick();
-        loads.updateWeights(replicaRepair);
+        replicaProgress.onTick();
+removals.onTick();
+        
         loads.onTick();
         jobs.onTick();
         stopGrace.submitDueCalls();

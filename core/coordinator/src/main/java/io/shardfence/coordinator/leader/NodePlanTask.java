@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import java.util.stream.IntStream;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -21,30 +22,44 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Plays a change of nodes through the rules of replica repair, a few shards in each step, and changes nothing. */
+/** Plays a change of nodes through the rules of replica repair, on a background thread, and changes nothing. */
 final class NodePlanTask implements QueryTask {
 
     private static final int MAX_BLOCKER_COUNT = 100;
+    private static final int MAX_FORECAST_REPLICA_COUNT = 1_024;
 
     private final LeaderContext context;
-    private final Topology before;
-    private final Topology.Builder after;
-    private final Outcome outcome;
-    private final ServerStates states;
-    private final boolean isForced;
-    private final ReplicaPlanner planner;
-    private boolean isReplacing = true;
-    private boolean surplusOnly = true;
-    private boolean hasChanged;
-    private int nextShard;
+    private final ShardLoads loads;
+    private final NodeRemovals removals;
+    private final ChangeNodeCommand change;
+    private boolean started;
+    private AdminReply.@Nullable Builder result;
 
     NodePlanTask(LeaderContext context, ShardLoads loads, NodeRemovals removals, ChangeNodeCommand change) {
         this.context = context;
-        before = context.state().getTopology();
-        after = before.toBuilder();
-        isForced = change.getForce();
-        outcome = context.state().nodes.planChange(change, removals.assessChange(change), after);
-        states = ServerStates.classifyServers(context, after.build());
+        this.loads = loads;
+        this.removals = removals;
+        this.change = change;
+    }
+
+    /** The first step starts the computation, so queued dry runs are computed one at a time. */
+    @Override
+    public AdminReply.@Nullable Builder runStep() {
+        if (!started) {
+            started = true;
+            startPlan();
+        }
+        return result;
+    }
+
+    private void startPlan() {
+        Topology.Builder after = context.state().getTopology().toBuilder();
+        Outcome outcome = context.state().nodes.planChange(change, removals.assessChange(change), after);
+        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            result = AdminReply.newBuilder().setError(outcome);
+            return;
+        }
+        ServerStates states = ServerStates.classifyServers(context, after.build());
         // The plan shows the end of every removal, also of a paused one, and assumes that a new server starts.
         after.getNodesList().stream()
                 .filter(NodeInfo::getLeaving)
@@ -52,46 +67,23 @@ final class NodePlanTask implements QueryTask {
         if (outcome.hasNodeId() && change.getNode().getRole() == NodeRole.NODE_ROLE_SERVER) {
             states.available().add(outcome.getNodeId());
         }
-        planner = new ReplicaPlanner(context, after.build(), loads.createDiskSpace(), states, Integer.MAX_VALUE);
+        PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(context, after.build(), states, loads.createDiskSpace(), server -> change.getForce());
+        long[] rowBytesByShard = IntStream.range(0, after.getShardsCount()).mapToLong(shard -> context.reports().getReport(shard).getByteCount()).toArray();
+        context.env().scheduler().computeInBackground(() -> computePlan(snapshot, rowBytesByShard), plan -> result = AdminReply.newBuilder().setNodePlan(plan));
     }
 
-    /** The first pass over the shards replaces the leaving servers, and further ones even out until nothing changes. */
-    @Override
-    public AdminReply.@Nullable Builder runStep() {
-        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
-            return AdminReply.newBuilder().setError(outcome);
-        }
-        long maxWorkCount = planner.getWorkCount() + ReplicaPlan.WORK_PER_STEP;
-        while (planner.getWorkCount() < maxWorkCount && nextShard < after.getShardsCount()) {
-            planShard(after.getShards(nextShard++));
-        }
-        if (nextShard < after.getShardsCount()) {
-            return null;
-        }
-        if (!isReplacing && !hasChanged) {
-            if (!surplusOnly) {
-                return AdminReply.newBuilder().setNodePlan(describePlan());
-            }
-            surplusOnly = false;
-        }
-        isReplacing = false;
-        hasChanged = false;
-        nextShard = 0;
-        return null;
+    private static NodePlanReply.Builder computePlan(PlacementSnapshot snapshot, long[] rowBytesByShard) {
+        ReplicaPlanner planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
+        Topology.Builder after = snapshot.topology().toBuilder();
+        snapshot.topology().getShardsList().stream()
+                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
+                .forEach(shard -> after.setShards(shard.getId(), planner.replaceReplica(shard).orElse(shard)));
+        planner.draftMoves(after.getShardsList().stream().filter(planner::canRebalance).toList(), Map.of(), Set.of())
+                .forEach(draft -> after.setShards(draft.getId(), draft));
+        return describePlan(snapshot.topology(), after.build(), rowBytesByShard).addAllBlockers(planner.getBlockers().stream().limit(MAX_BLOCKER_COUNT).toList());
     }
 
-    private void planShard(ShardInfo shard) {
-        Optional<ShardInfo> changed = Optional.empty();
-        if (isReplacing && shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING) {
-            changed = planner.replaceReplica(shard, server -> isForced);
-        } else if (planner.canRebalance(shard)) {
-            changed = planner.rebalanceReplicas(before.getShards(shard.getId()), shard, surplusOnly);
-        }
-        changed.ifPresent(planned -> after.setShards(shard.getId(), planned));
-        hasChanged |= changed.isPresent();
-    }
-
-    private NodePlanReply describePlan() {
+    private static NodePlanReply.Builder describePlan(Topology before, Topology after, long[] rowBytesByShard) {
         NodePlanReply.Builder reply = NodePlanReply.newBuilder();
         Map<Integer, ServerPlan.Builder> servers = new LinkedHashMap<>();
         after.getNodesList()
@@ -99,7 +91,7 @@ final class NodePlanTask implements QueryTask {
                         servers.put(node.getId(), ServerPlan.newBuilder().setName(node.getName())));
         Set<Integer> changedServers = new LinkedHashSet<>();
         for (ShardInfo shard : before.getShardsList()) {
-            long byteCount = context.reports().getReport(shard.getId()).getByteCount();
+            long byteCount = rowBytesByShard[shard.getId()];
             List<Integer> targets = Topologies.getPlannedReplicas(after.getShards(shard.getId()));
             for (int node : shard.getTargetReplicasList()) {
                 ServerPlan.Builder server = Objects.requireNonNull(servers.get(node));
@@ -121,7 +113,6 @@ final class NodePlanTask implements QueryTask {
         }
         servers.keySet().retainAll(changedServers);
         servers.values().forEach(reply::addServers);
-        planner.getBlockers().stream().limit(MAX_BLOCKER_COUNT).forEach(reply::addBlockers);
-        return reply.build();
+        return reply;
     }
 }

@@ -102,13 +102,7 @@ final class NodeRemovals {
             return silentShard;
         }
         if (shards.stream().anyMatch(Topologies::isChangingReplicas)) {
-            return shards.stream()
-                    .flatMap(shard -> context.listNewMembers(shard)
-                            .filter(MemberHealth::hasRebuild)
-                            .map(member -> "the rebuild of shard " + shard.getId() + " on "
-                                    + context.liveness().getNodeName(member.getNode())
-                                    + RebuildText.formatDetails(member.getRebuild())))
-                    .findFirst();
+return RebuildText.describeFirstRebuild(context, shards.stream());
         }
         return shards.stream()
                 .filter(ShardInfo::hasPlannedMove)
@@ -153,19 +147,8 @@ final class NodeRemovals {
     }
 
     private long getRemainingBytes(ShardInfo shard) {
-        double doneFraction = context.listNewMembers(shard)
-                .mapToDouble(member -> member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE
-                        ? 1
-                        : (double) member.getRebuild().getReceivedByteCount()
-                                / (double) Math.max(
-                                        1,
-                                        Math.max(
-                                                getRowBytes(shard),
-                                                member.getRebuild().getTotalByteCount())))
-                .max()
-                .orElse(0);
-        return (long) (Math.max(0, 1 - doneFraction) * (double) getRowBytes(shard));
-    }
+return getRowBytes(shard) - context.listNewMembers(shard).mapToLong(member -> ReplicaProgress.getCopiedBytes(member, getRowBytes(shard))).max().orElse(0);
+}
 
     private List<ShardInfo> listHostedShards(NodeInfo server) {
         return context.state().getTopology().getShardsList().stream()

@@ -1,5 +1,9 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.ShardInfo;
+import java.util.Optional;
+import io.shardfence.protocol.wire.MemberHealth;
+import java.util.stream.Stream;
 import io.shardfence.protocol.wire.RebuildStatus;
 import java.util.StringJoiner;
 
@@ -9,6 +13,15 @@ final class RebuildText {
     private static final long MAX_PERCENT = 99;
 
     private RebuildText() {}
+
+    static Optional<String> describeFirstRebuild(LeaderContext context, Stream<ShardInfo> shards) {
+        return shards.flatMap(shard -> context.listNewMembers(shard)
+                            .filter(MemberHealth::hasRebuild)
+                            .map(member -> "the rebuild of shard " + shard.getId() + " on "
+                                    + context.liveness().getNodeName(member.getNode())
+                                    + formatDetails(member.getRebuild())))
+                    .findFirst();
+    }
 
     /** Returns a space and a parenthesis, or nothing if no detail is known. */
     static String formatDetails(RebuildStatus rebuild) {

@@ -1,86 +1,71 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.coordinator.state.ActiveJob;
-import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.wire.NodeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import java.util.function.Function;
+import java.util.Optional;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import java.util.Set;
+import java.util.TreeSet;
+import io.shardfence.protocol.Topologies;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-
-/** The next changes of replicas and leaders. It is made in bounded steps, so that a stop waits for at most one. */
+/**
+ * The next changes of replicas and leaders, and the shards' shares of the placement in which all changes end. It is computed on a
+ * background thread, and only read afterwards. See journal/final-placement.md.
+ */
 final class ReplicaPlan {
-    /** In the unit of {@link ReplicaPlanner#getWorkCount}. */
-    static final int WORK_PER_STEP = 8_192;
-
     /** Each new replica receives a whole shard, so this bounds the load on its server. */
     private static final int MAX_NEW_REPLICAS_PER_SERVER = 4;
 
     private static final int MAX_CHANGE_COUNT = 64;
+    private static final int MAX_FORECAST_REPLICA_COUNT = 16;
 
-    private static final int MAX_FORECAST_REPLICA_COUNT = 8;
+    /** A shard that exceeds its share by this fraction of the mean shard gives chunks away before a replica of it is copied. */
+    private static final double MAX_COPIED_SURPLUS = 0.05;
 
-    /** A plan that has found changes ends after this many steps, before its inputs are likely to change. */
-    private static final int MAX_STEP_COUNT_WITH_CHANGES = 10;
+/** If nothing has moved for this long, a rule, a window or the size of its chunks keeps a shard from shrinking. */
+private static final long SHRINK_TIMEOUT_MS = 5_000;
 
-    private final LeaderContext context;
+    private final PlacementSnapshot snapshot;
     private final Inputs inputs;
     private final ReplicaPlanner planner;
     private final Int2IntLinkedOpenHashMap newReplicaCounts = new Int2IntLinkedOpenHashMap();
     private final List<ShardInfo> changes = new ArrayList<>();
-    /** The balancing passes repeat on drafts until none improves, so that no replica is copied to a server that passes it on. */
-    private final Map<Integer, ShardInfo> drafts = new LinkedHashMap<>();
+    private final Set<Integer> dueShards = new TreeSet<>();
+private final Backlog backlog;
+    private double @Nullable [] weights;
+    private boolean hasQueuedChange;
 
-    private boolean hasImprovedDraft;
-    private Phase phase = Phase.REQUIRED;
-    private boolean hasDeferredChange;
-    private boolean finished;
-    private int nextIndex;
-    private int stepCount;
+    /** What a plan depends on, apart from the sizes of the shards and the room on the disks. */
+    record Inputs(long topologyVersion, ServerStates servers, List<Integer> ledShards) {}
 
-    /** What a plan depends on, apart from the room on the disks. */
-    record Inputs(long topologyVersion, ServerStates servers, List<Integer> ledShards, boolean isHeld) {}
-
-    /** A phase runs only if the earlier ones found no change. */
-    private enum Phase {
-        REQUIRED,
-        /** Takes replicas only from servers above their share, which then need none back. */
-        REPLICA_SURPLUS,
-        REPLICA_BALANCE,
-        LEADER_BALANCE
+    /**
+     * What a plan leaves to the next one.
+     *
+     * @param targetsByShard the optional moves that have not begun
+     * @param fullServers did not get the room that a forecast promised, so only their present room counts
+     */
+    record Backlog(Map<Integer, List<Integer>> targetsByShard, Set<Integer> fullServers) {
+        static final Backlog EMPTY = new Backlog(Map.of(), Set.of());
     }
 
-    ReplicaPlan(LeaderContext context, Inputs inputs, DiskSpace space) {
-        this.context = context;
+    /** {@code idleMs} is the time for which nothing has moved although it could. */
+    ReplicaPlan(PlacementSnapshot snapshot, Inputs inputs, Backlog earlier, long idleMs) {
+        this.snapshot = snapshot;
         this.inputs = inputs;
-        Topology topology = context.state().getTopology();
-        planner = new ReplicaPlanner(context, topology, space, inputs.servers(), MAX_FORECAST_REPLICA_COUNT);
-        inputs.ledShards().stream()
-                .map(topology::getShards)
+        backlog = new Backlog(new TreeMap<>(earlier.targetsByShard()), new TreeSet<>(earlier.fullServers()));
+        planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
+        List<ShardInfo> shards = inputs.ledShards().stream().map(snapshot.topology()::getShards).toList();
+        shards.stream()
                 .flatMap(shard -> shard.getReplicasList().stream().skip(shard.getTargetReplicasCount()))
                 .forEach(server -> newReplicaCounts.addTo(server, 1));
-    }
-
-    /** The inputs must still be current. */
-    void runStep() {
-        long maxWorkCount = planner.getWorkCount() + WORK_PER_STEP;
-        while (!finished && planner.getWorkCount() < maxWorkCount) {
-            if (nextIndex < inputs.ledShards().size() && changes.size() + drafts.size() < MAX_CHANGE_COUNT) {
-                planShard(getShard(inputs.ledShards().get(nextIndex++)));
-            } else {
-                endPass();
-            }
-        }
-        finished |= changes.size() + drafts.size() > 0 && ++stepCount >= MAX_STEP_COUNT_WITH_CHANGES;
-        if (finished) {
-            // A draft can have returned to the present servers.
-            drafts.values().stream()
-                    .filter(draft -> Topologies.isChangingReplicas(draft)
-                            || draft.hasPlannedMove() != getShard(draft.getId()).hasPlannedMove())
-                    .forEach(this::addChange);
+        planEach(shards, shard -> planner.replaceReplica(shard).or(() -> planner.moveLeaderOutOfMaintenance(shard)));
+        if (changes.isEmpty()) {
+            planOptionalChanges(shards.stream().filter(shard -> !Topologies.isChangingReplicas(shard) && planner.canRebalance(shard)).toList(), earlier, idleMs);
         }
     }
 
@@ -88,21 +73,33 @@ final class ReplicaPlan {
         return inputs;
     }
 
-    boolean isFinished() {
-        return finished;
+    Topology getTopology() {
+        return snapshot.topology();
     }
 
     List<ShardInfo> getChanges() {
         return changes;
     }
 
+    /** Returns the shards whose optional moves wait for neither room nor chunk moves. */
+Set<Integer> getDueShards() { return dueShards; }
+
+Backlog getBacklog() {
+        return backlog;
+    }
+
+    /** Returns the shards' weights in the final placement, or null if the plan has required changes, after which the next one finds it. */
+    double @Nullable [] getWeights() {
+        return weights;
+    }
+
     /** Returns whether the changes only improve the spread or the evenness. */
     boolean isOptional() {
-        return phase != Phase.REQUIRED;
+        return weights != null;
     }
 
     boolean hasDeferredChange() {
-        return hasDeferredChange;
+        return hasQueuedChange || !backlog.targetsByShard().isEmpty();
     }
 
     List<String> getBlockers() {
@@ -113,64 +110,71 @@ final class ReplicaPlan {
         return planner.hasLackedRoom();
     }
 
-    private void planShard(ShardInfo shard) {
-        if (phase == Phase.REQUIRED) {
-            planner.replaceReplica(shard, this::isRemovalForced)
-                    .or(() -> planner.moveLeaderOutOfMaintenance(shard))
-                    .ifPresent(this::addChange);
-        } else if (!Topologies.isChangingReplicas(shard) && planner.canRebalance(shard)) {
-            if (phase != Phase.LEADER_BALANCE) {
-                improveDraft(shard);
-            } else {
-                planner.rebalanceLeader(shard).ifPresent(this::addChange);
+    private void planEach(List<ShardInfo> shards, Function<ShardInfo, Optional<ShardInfo>> planShard) {
+        for (int index = 0; index < shards.size() && changes.size() < MAX_CHANGE_COUNT; index++) {
+            planShard.apply(shards.get(index)).ifPresent(this::addChange);
+        }
+    }
+
+    private void planOptionalChanges(List<ShardInfo> shards, Backlog earlier, long idleMs) {
+        List<ShardInfo> drafts = planner.draftMoves(shards, earlier.targetsByShard(), earlier.fullServers());
+        weights = planner.getForecast().fitShares();
+        backlog.targetsByShard().clear();
+        // The balancer has not yet seen the shares that a new draft brings.
+        boolean hasNewDraft = drafts.stream().anyMatch(draft -> !earlier.targetsByShard().containsKey(draft.getId()));
+        for (ShardInfo draft : drafts) {
+            ShardInfo shard = snapshot.topology().getShards(draft.getId());
+            if (shard.hasPlannedMove() || draft.hasPlannedMove()) {
+                beginDraft(shard, draft);
             }
         }
-    }
-
-    private void improveDraft(ShardInfo shard) {
-        planner.rebalanceReplicas(shard, drafts.getOrDefault(shard.getId(), shard), phase == Phase.REPLICA_SURPLUS)
-                .ifPresent(draft -> {
-                    drafts.put(shard.getId(), draft);
-                    hasImprovedDraft = true;
-                });
-    }
-
-    private void endPass() {
-        nextIndex = 0;
-        if (hasImprovedDraft) {
-            hasImprovedDraft = false;
-        } else if (changes.isEmpty() && drafts.isEmpty() && phase != Phase.LEADER_BALANCE) {
-            phase = switch (phase) {
-                case REQUIRED -> Phase.REPLICA_SURPLUS;
-                case REPLICA_SURPLUS -> Phase.REPLICA_BALANCE;
-                case REPLICA_BALANCE, LEADER_BALANCE -> Phase.LEADER_BALANCE;
-            };
-        } else {
-            finished = true;
+        for (ShardInfo draft : drafts) {
+            ShardInfo shard = snapshot.topology().getShards(draft.getId());
+            if (!shard.hasPlannedMove() && !draft.hasPlannedMove()) {
+                backlog.targetsByShard().put(draft.getId(), draft.getTargetReplicasList());
+                if (isDue(shard, draft, hasNewDraft || idleMs < SHRINK_TIMEOUT_MS)) {
+ dueShards.add(shard.getId());
+ beginDraft(shard, draft);
+                }
+            }
+        }
+        if (changes.isEmpty() && !hasQueuedChange && !hasNewDraft && idleMs >= DiskSpace.RECLAIM_DELAY_MS) {
+            drafts.forEach(draft -> backlog.fullServers().addAll(listFullServers(draft)));
+            hasQueuedChange = !drafts.isEmpty();
+            backlog.targetsByShard().clear();
+        }
+        if (drafts.isEmpty()) {
+            planEach(shards, planner::rebalanceLeader);
         }
     }
 
-    /** A removal that version 0.3.0 began has no job, and no check of the spread. */
-    private boolean isRemovalForced(NodeInfo server) {
-        List<ActiveJob> jobs = context.state().jobs.listRemovals(server.getName());
-        return jobs.isEmpty()
-                || jobs.stream().anyMatch(job -> job.getDescription().getForce());
+    /** A better spread is worth copying rows that are about to leave. */
+    private boolean isDue(ShardInfo shard, ShardInfo draft, boolean expectsChunkMoves) {
+        FullnessForecast forecast = planner.getForecast();
+        boolean willShrink = expectsChunkMoves && (double) snapshot.space().getReplicaBytes(shard.getId()) - forecast.getShareBytes(shard.getId()) > MAX_COPIED_SURPLUS * forecast.getMeanShareBytes();
+        return listFullServers(draft).isEmpty() && (!willShrink || planner.improvesSpread(shard, draft));
+    }
+
+    private List<Integer> listFullServers(ShardInfo draft) {
+        ShardInfo shard = snapshot.topology().getShards(draft.getId());
+        return draft.getTargetReplicasList().stream().filter(server -> !planner.hasRoom(shard, server, DiskSpace.BALANCE_LIMIT)).toList();
+    }
+
+    private void beginDraft(ShardInfo shard, ShardInfo draft) {
+        planner.reserveRoom(shard, draft);
+        addChange(draft);
     }
 
     /** Leaves out a change that would give a server too many new replicas at once. A later plan makes it. */
     private void addChange(ShardInfo changed) {
         List<Integer> addedServers = changed.getReplicasList()
-                .subList(getShard(changed.getId()).getReplicasCount(), changed.getReplicasCount());
-        if (addedServers.stream()
+                .subList(snapshot.topology().getShards(changed.getId()).getReplicasCount(), changed.getReplicasCount());
+        if (changes.size() < MAX_CHANGE_COUNT && addedServers.stream()
                 .allMatch(server -> newReplicaCounts.get((int) server) < MAX_NEW_REPLICAS_PER_SERVER)) {
             addedServers.forEach(server -> newReplicaCounts.addTo(server, 1));
             changes.add(changed);
         } else {
-            hasDeferredChange = true;
+            hasQueuedChange = true;
         }
-    }
-
-    private ShardInfo getShard(int id) {
-        return context.state().getTopology().getShards(id);
     }
 }

@@ -30,17 +30,22 @@ import org.jspecify.annotations.Nullable;
  * move but fits nowhere gets a planned move, for which chunk moves then make room. See journal/cluster-wide-repair.md.
  */
 final class ReplicaPlanner {
+    /** The prefix of each blocker that a hold prolongs. */
+    static final String NEEDS_CHUNK_MOVES = "chunk moves must make room on ";
 
-    /** The cost of a forecast for each shard, in the unit of {@link #getWorkCount}. */
-    private static final int FORECAST_WORK_PER_SHARD = 8;
+    /** The forecasts that one replica may spend on the servers of one degree of spread, times the shard count. */
+    private static final int TRIAL_BUDGET = 256;
 
-    /** The work that one replica may spend on the servers of one degree of spread. */
-    private static final int TRIAL_WORK_COUNT = 2_048;
+    /** New shares leave room for further moves, which change the shares again. */
+    private static final int MAX_DRAFT_ROUND_COUNT = 4;
 
     private static final double ACCEPTED_FULLNESS = 0.8;
 
     /** The shares fit all servers at once, so shedding can bring one server about this far below its forecast. */
     private static final double FORECAST_EXCESS = 0.05;
+
+    /** The balancer ends near the shares, not at them, so a move counts on this much less room than the forecast has. */
+    private static final double FORECAST_MARGIN = 0.03;
 
     /** A later trial, which may spread the shard worse, must end this much less full than an earlier one. */
     private static final double MIN_FULLNESS_GAIN = 0.02;
@@ -48,7 +53,7 @@ final class ReplicaPlanner {
     /** The garbage of the chunk moves themselves raises the forecast for a while. */
     private static final double MAX_KEPT_FULLNESS = 1.2;
 
-    private final LeaderContext context;
+    private final PlacementSnapshot snapshot;
     private final ServerStates servers;
     private final ReplicaPlacement placement;
     private final ReplicaPlacement.Candidates candidates;
@@ -62,19 +67,19 @@ final class ReplicaPlanner {
     private final Set<String> blockers = new LinkedHashSet<>();
     private @Nullable IntToDoubleFunction latestFullness;
     private int remainingForecastCount;
-    private long workCount;
+    
     private boolean lackedRoom;
 
     /** A forecast costs many passes over the shards, so at most {@code maxForecastCount} replicas get fresh ones. */
-    ReplicaPlanner(
-            LeaderContext context, Topology topology, DiskSpace space, ServerStates servers, int maxForecastCount) {
+    ReplicaPlanner(PlacementSnapshot snapshot, int maxForecastCount) {
+        this.snapshot = snapshot;
         remainingForecastCount = maxForecastCount;
-        this.context = context;
-        this.space = space;
-        this.servers = servers;
+        space = snapshot.space();
+        servers = snapshot.servers();
+        Topology topology = snapshot.topology();
         placement = new ReplicaPlacement(topology);
         candidates = placement.selectCandidates(servers.available());
-        forecast = new FullnessForecast(context, topology, space, servers);
+        forecast = new FullnessForecast(snapshot);
         topology.getNodesList().forEach(node -> nodes.put(node.getId(), node));
         topology.getShardsList().stream()
                 .filter(ShardInfo::hasPlannedMove)
@@ -86,9 +91,9 @@ final class ReplicaPlanner {
 
     /**
      * Returns the shard with a successor, or a planned one, for a replica on a lost or leaving server. The replica of a leaving
-     * server keeps the shard's majority out of any one zone or host, unless {@code isForced} holds for that server.
+     * server keeps the shard's majority out of any one zone or host, unless its removal is forced.
      */
-    Optional<ShardInfo> replaceReplica(ShardInfo shard, Predicate<NodeInfo> isForced) {
+    Optional<ShardInfo> replaceReplica(ShardInfo shard) {
         List<Integer> replicas = shard.getTargetReplicasList();
         int source = replicas.stream()
                 .filter(servers::needsReplacement)
@@ -97,7 +102,7 @@ final class ReplicaPlanner {
         if (source == 0) {
             return Optional.empty();
         }
-        boolean keepsSpread = !servers.lost().contains(source) && !isForced.test(getNode(source));
+        boolean keepsSpread = !servers.lost().contains(source) && !snapshot.forcedServers().contains(source);
         // The forecast includes the present plan, so it is read before that is taken back.
         boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source && isFeasible(shard.getPlannedMove());
         ShardInfo unplanned =
@@ -128,32 +133,101 @@ final class ReplicaPlanner {
                 && servers.available().containsAll(shard.getTargetReplicasList());
     }
 
+    /**
+     * Returns those of {@code shards} that should move for spread or evenness, with their final targets, so that no replica is
+     * copied to a server that passes it on. A target may have room only once the shards have their new shares, unless it is one
+     * of {@code fullServers}. The drafts begin from {@code earlierTargets}, because chunks have already moved for those.
+     */
+    List<ShardInfo> draftMoves(List<ShardInfo> shards, Map<Integer, List<Integer>> earlierTargets, Set<Integer> fullServers) {
+        List<ShardInfo> drafts = new ArrayList<>();
+        shards.forEach(shard -> drafts.add(resumeDraft(shard, earlierTargets.get(shard.getId()))));
+        boolean hasImproved = true;
+        for (int round = 0; round < MAX_DRAFT_ROUND_COUNT && hasImproved; round++) {
+            forecast.fitShares();
+            hasImproved = false;
+            // Servers above their share give first, so that none needs a replica back.
+            while (improveDrafts(shards, drafts, fullServers, true) || improveDrafts(shards, drafts, fullServers, false)) {
+                hasImproved = true;
+            }
+        }
+        swapReplicas(shards, drafts, fullServers);
+List<ShardInfo> changed = new ArrayList<>();
+        for (int index = 0; index < shards.size(); index++) {
+            ShardInfo shard = shards.get(index);
+            ShardInfo draft = drafts.get(index);
+            reserveRoom(draft, shard);
+            if (draft.getReplicasCount() > shard.getReplicasCount() || draft.hasPlannedMove() != shard.hasPlannedMove()) {
+                changed.add(draft);
+            } else if (!draft.hasPlannedMove() && placement.canSpread(draft.getTargetReplicasList(), candidates)) {
+                blockers.add("shard " + shard.getId() + " has replicas in one zone or on one host, and no server elsewhere has room");
+            }
+        }
+        return changed;
+    }
+
+    boolean improvesSpread(ShardInfo shard, ShardInfo draft) {
+        return sumSharingCosts(draft.getTargetReplicasList()) < sumSharingCosts(shard.getTargetReplicasList());
+    }
+
+    FullnessForecast getForecast() {
+        return forecast;
+    }
+
+    private void swapReplicas(List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers) {
+        ReplicaSwaps swaps = new ReplicaSwaps(forecast, candidates.servers(), snapshot.topology().getShardsCount(), (draft, source, destination) -> {
+            ShardInfo shard = snapshot.topology().getShards(draft.getId());
+            List<Integer> replicas = draft.getTargetReplicasList();
+            return !shard.hasPlannedMove() && !draft.hasPlannedMove() && !fullServers.contains(destination)
+                    && getSharingCost(replicas, source, destination) <= getSharingCost(replicas, source, source)
+                    && hasRoom(shard, destination, DiskSpace.BALANCE_LIMIT);
+        });
+        for (Optional<ReplicaSwaps.Swap> swap = plannedServers.isEmpty() ? swaps.findSwap(drafts) : Optional.empty(); swap.isPresent(); swap = swaps.findSwap(drafts)) {
+            for (ReplicaSwaps.Swap move : List.of(swap.orElseThrow(), swap.orElseThrow().getReverse())) {
+                int index = drafts.indexOf(move.shard());
+                drafts.set(index, recordDraft(shards.get(index), move.shard(), move.getTargets(), true));
+            }
+        }
+    }
+
+    private int sumSharingCosts(List<Integer> replicas) {
+        return replicas.stream().mapToInt(server -> getSharingCost(replicas, server, server)).sum();
+    }
+
+    private ShardInfo resumeDraft(ShardInfo shard, @Nullable List<Integer> targets) {
+        return targets == null || shard.hasPlannedMove() || !servers.available().containsAll(targets) ? shard : recordDraft(shard, shard, targets, true);
+    }
+
+    private ShardInfo recordDraft(ShardInfo shard, ShardInfo previous, List<Integer> targets, boolean recounts) {
+        ShardInfo draft = setTargets(shard, targets).clearPlannedMove().setRebalancing(true).build();
+        return recounts ? recordChange(previous, draft) : recordBytes(previous, draft);
+    }
+
+    private boolean improveDrafts(List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers, boolean surplusOnly) {
+        boolean hasImproved = false;
+        for (int index = 0; index < shards.size(); index++) {
+            Optional<ShardInfo> improved = rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, surplusOnly);
+            drafts.set(index, improved.orElse(drafts.get(index)));
+            hasImproved |= improved.isPresent();
+        }
+        return hasImproved;
+    }
+
     /** Improves {@code draft}, which is {@code shard} or this plan's earlier result for it, by one further move. */
-    Optional<ShardInfo> rebalanceReplicas(ShardInfo shard, ShardInfo draft, boolean surplusOnly) {
-        if (draft.hasPlannedMove()) {
-            return draft.equals(shard) ? continueSpreading(shard) : Optional.empty();
+    private Optional<ShardInfo> rebalanceReplicas(ShardInfo shard, ShardInfo draft, Set<Integer> fullServers, boolean surplusOnly) {
+        if (draft.hasPlannedMove() || shard.hasPlannedMove()) { return draft.equals(shard) ? continueSpreading(shard) : Optional.empty();
         }
         List<Integer> replicas = draft.getTargetReplicasList();
         Optional<List<Integer>> targets = placement.rebalanceReplicas(
                 replicas,
                 candidates,
-                server -> !replacedServers.contains(server) && hasRoom(shard, server, DiskSpace.BALANCE_LIMIT),
+                server -> !replacedServers.contains(server)
+                        && (hasRoom(shard, server, DiskSpace.BALANCE_LIMIT)
+                                || (!fullServers.contains(server) && forecast.getFullnessWith(server, shard.getId()) < space.getTransferLimit(server, DiskSpace.BALANCE_LIMIT) - FORECAST_MARGIN)),
                 surplusOnly);
-        if (targets.isEmpty() && lackedRoom && placement.canSpread(replicas, candidates)) {
-            Optional<ShardInfo> planned =
-                    draft.equals(shard) && remainingForecastCount > 0 ? planSpreading(shard) : Optional.empty();
-            if (planned.isPresent()) {
-                return planned;
-            }
-            blockers.add("shard " + shard.getId()
-                    + " has replicas in one zone or on one host, and no server elsewhere has room");
+        if (targets.isEmpty() && !surplusOnly && draft.equals(shard) && remainingForecastCount > 0 && lackedRoom && placement.canSpread(replicas, candidates)) {
+            return planSpreading(shard);
         }
-        return targets.map(chosen -> reserveRoom(
-                draft,
-                setTargets(shard, chosen)
-                        .clearPlannedMove()
-                        .setRebalancing(true)
-                        .build()));
+        return targets.map(chosen -> recordDraft(shard, draft, chosen, false));
     }
 
     Optional<ShardInfo> rebalanceLeader(ShardInfo shard) {
@@ -182,11 +256,6 @@ final class ReplicaPlanner {
         return lackedRoom;
     }
 
-    /** Returns the cost of all choices so far, in servers examined. */
-    long getWorkCount() {
-        return workCount;
-    }
-
     private Optional<ShardInfo> planSpreading(ShardInfo shard) {
         List<Integer> replicas = shard.getTargetReplicasList();
         int source =
@@ -208,8 +277,8 @@ final class ReplicaPlanner {
 
     /** Without that room, the chunk moves would only put the same rows into the shards that stay badly spread. */
     private boolean haveRoomForAllSpreading(List<Integer> successors) {
-        List<ShardInfo> shards = context.state().getTopology().getShardsList();
-        workCount += (long) FORECAST_WORK_PER_SHARD * shards.size();
+        List<ShardInfo> shards = snapshot.topology().getShardsList();
+        
         long neededBytes = shards.stream()
                 .filter(shard -> placement.mayLackSpread(Topologies.getPlannedReplicas(shard), candidates))
                 .mapToLong(shard -> space.getReplicaBytes(shard.getId()))
@@ -260,13 +329,14 @@ final class ReplicaPlanner {
     private List<Integer> listSuccessors(List<Integer> replicas, int source, boolean keepsSpread) {
         List<Integer> successors = new ArrayList<>(candidates.servers());
         successors.removeAll(replicas);
+        
 
         successors.removeIf(server -> keepsSpread
                 && getSharingCost(replicas, source, server) > getSharingCost(replicas, source, source)
                 && FailureDomain.findNewlyCritical(
                                 this::getNode, replicas, Topologies.substituteReplica(replicas, source, server))
                         .isPresent());
-        workCount += candidates.servers().size();
+        
         return successors;
     }
 
@@ -300,7 +370,7 @@ final class ReplicaPlanner {
             forecast.setReplicas(shard.getId(), Topologies.substituteReplica(replicas, source, server));
             // The move must leave the earlier planned moves possible too.
             double fullness = Stream.concat(Stream.of(server), plannedServers.stream())
-                    .mapToDouble(computeFullness()::applyAsDouble)
+                    .mapToDouble(forecast.computeFullness()::applyAsDouble)
                     .max()
                     .orElseThrow();
             if (fullness
@@ -321,9 +391,7 @@ final class ReplicaPlanner {
     private Stream<Integer> listTrials(List<Integer> replicas, int source, List<Integer> equallySpread) {
         int trialCount = Math.max(
                 1,
-                TRIAL_WORK_COUNT
-                        / (FORECAST_WORK_PER_SHARD
-                                * context.state().getTopology().getShardsCount()));
+                TRIAL_BUDGET / snapshot.topology().getShardsCount());
         return Stream.concat(
                         placement.chooseReplacement(replicas, source, equallySpread).stream(), equallySpread.stream())
                 .distinct()
@@ -334,9 +402,9 @@ final class ReplicaPlanner {
         String replica = "the replica of shard " + shard.getId() + " on "
                 + getNode(source).getName();
         if (shard.hasPlannedMove()) {
-            return "chunk moves must make room on "
+            return NEEDS_CHUNK_MOVES
                     + getNode(shard.getPlannedMove().getToNode()).getName() + " for " + replica
-                    + (context.state().holds.isHeld() ? "; they wait for " + WaitReasons.HOLDS : "");
+                    ;
         }
         if (!lacksSuccessor) {
             return "no live server has room for " + replica;
@@ -348,19 +416,13 @@ final class ReplicaPlanner {
 
     private IntToDoubleFunction getLatestFullness() {
         if (latestFullness == null) {
-            latestFullness = computeFullness();
+            latestFullness = forecast.computeFullness();
         }
         return latestFullness;
     }
 
-    private IntToDoubleFunction computeFullness() {
-        workCount +=
-                (long) FORECAST_WORK_PER_SHARD * context.state().getTopology().getShardsCount();
-        return forecast.computeFullness();
-    }
-
-    private boolean hasRoom(ShardInfo shard, int server, double limit) {
-        workCount++;
+    boolean hasRoom(ShardInfo shard, int server, double limit) {
+        
         boolean hasRoom = shard.getReplicasList().contains(server)
                 || space.getServerRoom(server, space.getTransferLimit(server, limit))
                         > space.getReplicaBytes(shard.getId());
@@ -376,15 +438,19 @@ final class ReplicaPlanner {
         if (after.hasPlannedMove()) {
             plannedServers.add(after.getPlannedMove().getToNode());
         }
-        return reserveRoom(before, after);
+        return recordBytes(before, after);
     }
 
-    private ShardInfo reserveRoom(ShardInfo before, ShardInfo after) {
+    private ShardInfo recordBytes(ShardInfo before, ShardInfo after) {
+        reserveRoom(before, after);
+        forecast.setReplicas(after.getId(), Topologies.getPlannedReplicas(after));
+        return after;
+    }
+
+    void reserveRoom(ShardInfo before, ShardInfo after) {
         long byteCount = space.getReplicaBytes(before.getId());
         listHosts(before).forEach(server -> space.reserveOnServer(server, -byteCount));
         listHosts(after).forEach(server -> space.reserveOnServer(server, byteCount));
-        forecast.setReplicas(after.getId(), Topologies.getPlannedReplicas(after));
-        return after;
     }
 
     private static Stream<Integer> listHosts(ShardInfo shard) {

@@ -1,5 +1,9 @@
 package io.shardfence.coordinator.leader;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import io.shardfence.coordinator.monitor.NodeLiveness;
+import java.util.Set;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.OpenMove;
@@ -21,11 +25,16 @@ final class ShardLoads {
     private final List<Projection> projections = new ArrayList<>();
 
     private final Long2LongLinkedOpenHashMap singleMoveBytesByPair = new Long2LongLinkedOpenHashMap();
-    private final GrowthMonitor growth;
+    private final Int2LongLinkedOpenHashMap reservedBytesByServer = new Int2LongLinkedOpenHashMap();
+private final GrowthMonitor growth;
     private double[] weights = {};
-    private long weightsVersion = -1;
-    private boolean awaitsWeights;
-    private long meanBytes;
+    private boolean awaitsWeights = true;
+ private Set<Integer> shardsAwaitingReplicas = Set.of();
+ private long roomExpectedUntilMs = Long.MIN_VALUE;
+    private boolean hasReplicaBacklog;
+private boolean hasUnevenServer;
+private long nextDeviationCheckMs = Long.MIN_VALUE;
+private long meanBytes;
     private @Nullable DiskSpace diskSpace;
 
     private static final class Projection {
@@ -43,16 +52,22 @@ final class ShardLoads {
         growth = new GrowthMonitor(context);
     }
 
-    /** While replicas are about to move, the weights stay as they are, because those of a passing placement would move chunks twice. */
-    void updateWeights(ReplicaRepair replicas) {
-        Topology topology = context.state().getTopology();
-        if (weightsVersion < 0 || (replicas.isSettled() && weightsVersion != topology.getVersion())) {
-            ServerStates servers = ServerStates.classifyServers(context, topology);
-            weights = ShardWeights.computeWeights(
-                    topology, shard -> servers.listRemaining(Topologies.getPlannedReplicas(shard)));
-            weightsVersion = topology.getVersion();
-        }
-        awaitsWeights = replicas.isAboutToMove();
+    /** Takes the weights of the final placement, or null while that is unknown. {@code movingShards} have yet to get there, and {@code dueShards} wait only for their turn. */
+    void setWeights(double @Nullable [] finalWeights, Set<Integer> movingShards, Set<Integer> dueShards) {
+ hasReplicaBacklog = !movingShards.isEmpty();
+        awaitsWeights = finalWeights == null;
+        weights = finalWeights == null ? weights : finalWeights;
+        shardsAwaitingReplicas = dueShards;
+    }
+
+    /** Returns whether a replica of the shard is about to move, which would copy each chunk that arrives now a second time. */
+    boolean awaitsReplicaMove(int shard) {
+        return shardsAwaitingReplicas.contains(shard);
+    }
+
+    /** Returns whether replica moves may yet give room to a shard that has none. */
+    boolean expectsRoom() {
+        return context.getNowMs() < roomExpectedUntilMs;
     }
 
     /** Returns whether the weights are about to change, so that a chunk moved now might have to move again. */
@@ -66,13 +81,22 @@ final class ShardLoads {
         for (ShardInfo shard : context.state().getTopology().getShardsList()) {
             totalBytes += context.reports().getReport(shard.getId()).getByteCount();
             sharingCount += ShardWeights.sharesLoad(shard) ? 1 : 0;
+            if (shard.getRebalancing() || hasReplicaBacklog) {
+                roomExpectedUntilMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
+            }
         }
         meanBytes = totalBytes / Math.max(1, sharingCount);
         growth.onTick();
+        if (context.getNowMs() >= nextDeviationCheckMs) {
+            nextDeviationCheckMs = context.getNowMs() + NodeLiveness.HEARTBEAT_INTERVAL_MS;
+            hasUnevenServer = ServerDeviations.hasUnevenServer(context, shard -> getWeight(shard) * (double) meanBytes);
+        }
         diskSpace = null;
     }
 
-    long getRecentGrowthBytes() {
+    boolean hasUnevenServer() { return hasUnevenServer; }
+
+long getRecentGrowthBytes() {
         return growth.getRecentGrowthBytes();
     }
 
@@ -88,7 +112,23 @@ final class ShardLoads {
 
     /** Returns a separate instance, on which a plan may reserve space. */
     DiskSpace createDiskSpace() {
-        return new DiskSpace(context, shard -> getProjection(shard).incomingBytes);
+        DiskSpace space = new DiskSpace(context, shard -> getProjection(shard).incomingBytes);
+        reservedBytesByServer.forEach(space::reserveOnServer);
+        return space;
+    }
+
+    /** Counts the bytes of a proposed action, which the state shows only once it is applied. The result releases them. */
+    Runnable reserveRoom(Int2LongMap bytesByServer) {
+        countReservation(bytesByServer, 1);
+        return () -> countReservation(bytesByServer, -1);
+    }
+
+    private void countReservation(Int2LongMap bytesByServer, int sign) {
+        for (Int2LongMap.Entry entry : bytesByServer.int2LongEntrySet()) {
+            reservedBytesByServer.addTo(entry.getIntKey(), sign * entry.getLongValue());
+            reservedBytesByServer.remove(entry.getIntKey(), 0);
+            diskSpace = null;
+        }
     }
 
     /** Returns the bytes that moves and copies, other than those of reshards, take from the shard. */
@@ -97,8 +137,9 @@ final class ShardLoads {
     }
 
     long getLoad(int shard) {
-        return getOwnedLoad(shard) - (shard < weights.length ? (long) ((weights[shard] - 1) * (double) meanBytes) : 0);
-    }
+        return getOwnedLoad(shard) - (long) ((getWeight(shard) - 1) * (double) meanBytes); }
+
+private double getWeight(int shard) { return shard < weights.length ? weights[shard] : 1; }
 
     long getOwnedLoad(int shard) {
         return context.reports().getReport(shard).getByteCount()

@@ -75,7 +75,7 @@ record StatusQueries(
                 .filter(shard -> !shard.isAvailable() || state.restores.isUnfinished())
                 .count();
         List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
-                .filter(group -> !group.isAvailable() || (group.hasUnusableMember() && !health.isRetired(group)))
+                .filter(group -> !group.isAvailable() || (health.isImpaired(group) && !health.isRetired(group)))
                 .toList();
         StatusReply.Builder status = describeBriefStatus();
         boolean hasPendingWork = balancerQueries.describeBalancer(status);
@@ -248,7 +248,7 @@ record StatusQueries(
                 .setMovesInFlight((int) directives.getCopies(id).stream()
                         .filter(TrackedCopy::holdsSlot)
                         .count());
-        if (!condition.isAvailable() || condition.hasUnusableMember()) {
+        if (health.isImpaired(condition)) {
             summary.setProblem(condition.describeProblem(this::getNodeName).getReason());
         }
         int leaderNode = context.reports().getLeaderNode(id);

@@ -35,7 +35,8 @@ public final class NodeLiveness {
         ServerHeartbeat heartbeat;
 
         long receivedMs;
-        long silentMs;
+ long aliveSinceMs;
+ long silentMs;
         boolean disconnected;
 
         Entry(NodeInfo node) {
@@ -59,7 +60,8 @@ public final class NodeLiveness {
     public void onHeartbeat(int node, ServerHeartbeat heartbeat) {
         Entry entry = entries.get(node);
         if (entry != null) {
-            entry.heartbeat = heartbeat;
+            entry.aliveSinceMs = isAlive(entry) ? entry.aliveSinceMs : scheduler.getNowMs();
+ entry.heartbeat = heartbeat;
             entry.receivedMs = scheduler.getNowMs();
             entry.silentMs = heartbeat.getStalled() ? entry.silentMs : 0;
             entry.disconnected = false;
@@ -110,6 +112,12 @@ public final class NodeLiveness {
     public DiskReport getLatestDisk(int node) {
         Entry entry = entries.get(node);
         return entry == null || entry.heartbeat == null ? DiskReport.getDefaultInstance() : entry.heartbeat.getDisk();
+    }
+
+    /** Returns for how long the heartbeats of {@code node} have arrived without a gap. */
+    public long getAliveMs(int node) {
+        Entry entry = entries.get(node);
+        return entry != null && isAlive(entry) ? scheduler.getNowMs() - entry.aliveSinceMs : 0;
     }
 
     /** Returns for how long {@link #isWorking} has been false. */

@@ -1,5 +1,8 @@
 package io.shardfence.coordinator.leader;
 
+import java.util.List;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -132,6 +135,18 @@ class CapacityTest {
                         .getOutcome()
                         .getReason())
                 .contains("has room for 450.0 MiB");
+    }
+
+    @Test
+    void reshardsThatArriveTogetherDoNotCountOnTheSameRoom() {
+        CoordinatorCluster cluster = createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
+
+        List<Long> requestIds = Stream.of(Commands.createReshard("first", "0%..25%", 1), Commands.createReshard("second", "25%..50%", 1))
+                .map(command -> cluster.sendRequest(cluster.findLeader(), AdminRequest.newBuilder().setCommand(command)))
+                .toList();
+
+        assertThat(requestIds).map(id -> cluster.waitForReply(id).getCommand().getOutcome().getStatus())
+                .containsExactly(OutcomeStatus.OUTCOME_STATUS_OK, OutcomeStatus.OUTCOME_STATUS_REJECTED);
     }
 
     @Test

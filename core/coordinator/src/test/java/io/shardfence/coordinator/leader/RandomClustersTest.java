@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import java.util.Collections;
+import io.shardfence.coordinator.state.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -34,13 +36,13 @@ class RandomClustersTest {
     private static final long TIMEOUT_MS = 120_000;
     private static final double MAX_MOVE_RATIO = 1.1;
 
-    /** With overlapping events and very unequal disks, some replicas are copied before their shards shrink. */
-    private static final double MAX_MIXED_MOVE_RATIO = 1.5;
+    /** Repairs, and moves that spread a shard, copy it at once even if it is about to shrink. */
+    private static final double MAX_MIXED_MOVE_RATIO = 1.25;
 
     /** The bytes that moves wrote to servers, and the least that leads from the same initial to the same final placements. */
     private long movedBytes;
 
-    private long requiredBytes;
+    private long requiredBytes; 
 
     @Test
     void everyClusterSettlesWithoutAFullDiskOrAViolatedConstraint() {
@@ -52,6 +54,11 @@ class RandomClustersTest {
         runSeeds(this::runRepair, MAX_MOVE_RATIO);
     }
 
+    @Test
+    void everyGrowingClusterFillsItsDisksEqually() {
+        runSeeds(this::runGrowth, MAX_MOVE_RATIO);
+    }
+
     /** The recipients lacked a percent, blocked each other's chunk moves, or left the last shard too large to place. */
     @ParameterizedTest
     @ValueSource(ints = {52, 86, 110, 125})
@@ -59,20 +66,22 @@ class RandomClustersTest {
         runRepair(createRandom(seed));
     }
 
+    /** A shard was chosen as the recipient of its own chunks, on every tick. */
+    @Test
+    void repairMakesRoomWithOtherShards() { runCluster(createRandom(42)); }
+
     private static Random createRandom(int seed) {
         return new Random(seed * 0x9E3779B97F4A7C15L);
     }
 
     private void runSeeds(Consumer<Random> scenario, double maxMoveRatio) {
-        List<String> failures = new ArrayList<>();
-        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+        List<String> failures = Collections.synchronizedList(new ArrayList<>()); IntStream.rangeClosed(1,SEED_COUNT).parallel().forEach(seed -> {
             try {
-                scenario.accept(createRandom(seed));
+                 scenario.accept(createRandom(seed));
             } catch (AssertionError e) {
                 failures.add("seed " + seed + ": " + e.getMessage());
             }
-        }
-        assertThat(failures).isEmpty();
+        }); assertThat(failures).isEmpty();
         assertThat((double) movedBytes / (double) requiredBytes).isBetween(1.0, maxMoveRatio);
     }
 
@@ -102,14 +111,39 @@ class RandomClustersTest {
         assertThat(cluster.countReplicas(deadServer)).isPositive();
     }
 
-    private void countMovedBytes(CoordinatorCluster cluster, Sample before) {
+    /** No zone, host or rule restricts the placement, and the disks differ by up to a factor of 3. */
+    private void runGrowth(Random random) {
+        int serverCount = random.nextInt(6, 13);
+        int shardCount = serverCount * random.nextInt(1, 4);
+        CoordinatorCluster cluster = FullClusters.createCluster(serverCount, shardCount, 1, 0.6);
+        cluster.shards.rebuildDurationMs = random.nextLong(5_000);
+        List<Runnable> events = List.of(
+                () -> cluster.shards.diskBytesByServer.replaceAll((server, byteCount) -> (long) (random.nextDouble(1.15, 3.45) * (double) byteCount)),
+                () -> cluster.shards.bytesByChunk.replaceAll((chunk, byteCount) -> byteCount * (chunk < 2 * FullClusters.CHUNKS_PER_SHARD ? 3 : 2) / 2),
+                () -> cluster.runSuccessfully(Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)))),
+                () -> cluster.shards.deadServers.add(FIRST_SERVER + random.nextInt(serverCount)));
+        for (Runnable event : events) {
+            event.run();
+            waitUntilSettled(cluster, Sample.takeSample(cluster));
+            assertEquallyFull(cluster);
+        }
+    }
+
+    private static void assertEquallyFull(CoordinatorCluster cluster) {
+        List<Integer> servers = new ArrayList<>(Membership.getMembers(cluster.getView().getTopology(), NodeRole.NODE_ROLE_SERVER));
+        servers.removeAll(cluster.shards.deadServers);
+        double meanFullness = servers.stream().mapToDouble(cluster.shards::getStoredBytes).sum() / servers.stream().mapToDouble(cluster.shards.diskBytesByServer::get).sum();
+        double maxDeviation = servers.stream().mapToDouble(server -> Math.abs(cluster.shards.getStoredBytes(server) / meanFullness / cluster.shards.diskBytesByServer.get(server) - 1)).max().orElseThrow();
+        assertThat(maxDeviation).as("the largest deviation among %d servers with %d shards at %.2f", servers.size(), cluster.getView().getTopology().getShardsCount(), meanFullness).isLessThanOrEqualTo(0.05);
+    }
+
+    private synchronized void countMovedBytes(CoordinatorCluster cluster, Sample before) {
         Sample after = Sample.takeSample(cluster);
         if (cluster.getView().findJob("pin") != null) {
             // A reshard moves what the operator chose, however the shards' sizes change.
             return;
         }
         movedBytes += after.writtenBytes() - before.writtenBytes();
-
         for (ShardInfo shard : after.topology().getShardsList()) {
             long initialBytes = before.shardBytes().get(shard.getId());
             long finalBytes = after.shardBytes().get(shard.getId());
@@ -201,8 +235,9 @@ class RandomClustersTest {
             changedMs = latestVersion == version ? changedMs : cluster.scheduler.getNowMs();
             version = latestVersion;
             assertThat(changedMs).as("the time of the latest change").isLessThan(deadlineMs);
-            cluster.shards.diskBytesByServer.forEach(
-                    (server, diskBytes) -> assertThat(cluster.shards.getStoredBytes(server))
+            // A dead server writes nothing, although the fake counts its shards' rows on it.
+cluster.shards.diskBytesByServer.forEach(
+                    (server, diskBytes) -> assertThat(cluster.shards.deadServers.contains(server) ? 0 : cluster.shards.getStoredBytes(server))
                             .as("the bytes on server %d", server)
                             .isLessThan(diskBytes));
         }

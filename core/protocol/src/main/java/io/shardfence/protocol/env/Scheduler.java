@@ -1,5 +1,7 @@
 package io.shardfence.protocol.env;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 /** Time and deferred work for logic that runs on one thread. Every task runs on that thread. */
 public interface Scheduler {
     /** Returns a monotonic time with an arbitrary origin. Any thread may call it. */
@@ -17,6 +19,12 @@ public interface Scheduler {
 
     /** Runs {@code task} after the input that is ready now has been handled, so that it can batch the results. */
     void defer(Runnable task);
+
+    /**
+     * Runs {@code computation} on another thread, and then {@code callback} as a task. The computation must be deterministic, and
+     * share no mutable state with the logic.
+     */
+    <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback);
 
     /** Runs {@code task} for ever, with {@code intervalMs} between runs. */
     default void repeat(long intervalMs, Runnable task) {

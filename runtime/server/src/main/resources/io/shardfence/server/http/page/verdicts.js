@@ -8,10 +8,11 @@ import { compareSeverity } from './problems.js';
 /** @type {Verdict} */
 export const UNKNOWN_VERDICT = { severity: 'neutral', label: 'Unknown', detail: 'The data is not current.' };
 
-/** @param {Reply} status @returns {Reply[]} the active jobs, and the balancer's own work in the form of a job without an id */
+/** @param {Reply} status @returns {Reply[]} the active jobs, and the replica moves and the balancer's own work as jobs without an id */
 export function listActiveWork(status) {
   const rebalance = { id: '', kind: 'rebalance', state: status.holds.length ? 'paused' : 'running', forecast: status.balancer_forecast, waiting_for: status.balancer_waiting_for };
-  return [...status.active_jobs, ...(status.balancer_forecast ? [rebalance] : [])];
+  const rebuilds = { id: '', kind: 'replica_moves', state: 'running', forecast: status.replica_forecast, waiting_for: status.replica_waiting_for };
+  return [...status.active_jobs, ...(status.replica_forecast ? [rebuilds] : []), ...(status.balancer_forecast ? [rebalance] : [])];
 }
 
 /** @param {Reply} job @returns {number | null} null also for a paused job, whose forecast still has the rate before the pause */
@@ -78,7 +79,7 @@ export function assessCompletion(status) {
   return {
     severity: 'neutral',
     label: finishTimeUs ? `In about ${formatDuration(finishTimeUs - status.time_us)}` : lastJob.state === 'paused' ? 'Paused' : 'No estimate',
-    detail: `${lastJob.id ? `Job ${lastJob.id}` : 'Rebalance'}: ${describeRemainingWork(lastJob)}${lastJob.waiting_for ? `, waiting for ${lastJob.waiting_for}` : ''}.`
+    detail: `${lastJob.id ? `Job ${lastJob.id}` : lastJob.kind === 'rebalance' ? 'Rebalance' : 'Replica moves'}: ${describeRemainingWork(lastJob)}${lastJob.waiting_for ? `, waiting for ${lastJob.waiting_for}` : ''}.`
       + (otherCount ? ` ${formatCount(otherCount, 'other item')} below.` : ''),
   };
 }
