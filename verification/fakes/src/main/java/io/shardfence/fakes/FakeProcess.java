@@ -63,7 +63,7 @@ public final class FakeProcess implements Scheduler {
 
     @Override
     public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
-        schedule(FakeScheduler.COMPUTATION_DURATION_MS, () -> callback.accept(computation.get()));
+        schedule(scheduler.getComputationDurationMs(), () -> callback.accept(computation.get()));
     }
 
     /** Models a busy thread: input that arrives within {@code delayUs} is handled before a deferred task runs. */

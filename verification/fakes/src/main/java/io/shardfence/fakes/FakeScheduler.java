@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * a {@link Scheduler} it belongs to no process, so it has the true time and never pauses.
  */
 public final class FakeScheduler implements Scheduler {
-    /** Longer than a commit, so that the state can change during a background computation. */
-    static final long COMPUTATION_DURATION_MS = 20;
 
     /** The true wall clock at the start of every simulation. */
     public static final long EPOCH_US = 1_800_000_000_000_000L;
@@ -24,6 +22,9 @@ public final class FakeScheduler implements Scheduler {
     private final PriorityQueue<Event> queue = new PriorityQueue<>();
     private final SplittableRandom random;
     private long nowUs;
+
+    /** Longer than a commit, so that the state can change during a background computation. */
+    private long computationDurationMs = 20;
     private long nextSequence;
     private long eventCount;
     private long traceHash;
@@ -68,8 +69,11 @@ public final class FakeScheduler implements Scheduler {
 
     @Override
     public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
-        schedule(COMPUTATION_DURATION_MS, () -> callback.accept(computation.get()));
-    }
+        schedule(computationDurationMs, () -> callback.accept(computation.get())); }
+
+public void setComputationDurationMs(long durationMs) { computationDurationMs = durationMs; }
+
+long getComputationDurationMs() { return computationDurationMs; }
 
     /** Runs events until {@code condition} holds, checking it after each. Returns false after {@code timeoutMs}. */
     public boolean runUntil(BooleanSupplier condition, long timeoutMs) {

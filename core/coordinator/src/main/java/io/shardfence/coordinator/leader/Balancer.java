@@ -32,6 +32,7 @@ final class Balancer {
     private final ShardLoads loads;
     private final KeptCopies keptCopies;
     private final ChunkRepair repair;
+private final TimeSlice slice;
     private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
     /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
     private final Long2IntLinkedOpenHashMap lastChunkByPair = new Long2IntLinkedOpenHashMap();
@@ -42,6 +43,7 @@ final class Balancer {
         this.loads = loads;
         this.keptCopies = keptCopies;
         this.repair = repair;
+slice = new TimeSlice(context.env().scheduler());
         lastChunkByPair.defaultReturnValue(-1);
     }
 
@@ -69,6 +71,7 @@ final class Balancer {
             queued.addSent(shard, loads.getSingleOutgoingLoad(shard));
             queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
         }
+slice.restart();
         long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
 
         fillSlots(queued, maxQueuedLoad, minFreeCount);
@@ -108,7 +111,7 @@ final class Balancer {
                     boolean opened = true;
                     while (opened && opener.getFreeSlotCount() >= minFreeCount) {
                         int recipient = round.findRecipient();
-                        opened = recipient >= 0 && openBurst(round, recipient, queued) > 0;
+                        opened = recipient >= 0 && openBurst(round, recipient, queued) > 0 && slice.hasTimeLeft();
                     }
                 });
     }

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.PlacementRules;
@@ -29,6 +30,7 @@ final class ChunkRepair {
     private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
+private final TimeSlice slice;
     /** For each rule, the shards outside it that own some of its chunks. A rule without any is checked no further. */
     private final Map<PlacementRules.Rule, IntList> violatorsByRule = new LinkedHashMap<>();
 
@@ -50,11 +52,13 @@ final class ChunkRepair {
         this.context = context;
         this.opener = opener;
         this.loads = loads;
+slice = new TimeSlice(context.env().scheduler());
     }
 
     /** A filling disk does not wait for a daily window. */
     void openMoves(boolean isWindowOpen) {
         remainingChunkCount = MAX_CHUNKS_PER_TICK;
+slice.restart();
         sheddingByServer
                 .values()
                 .removeIf(shedding -> context.getNowMs() >= Math.max(shedding.expiryMs, shedding.retryMs));
@@ -147,12 +151,10 @@ final class ChunkRepair {
 
     /** Returns the size bound of the move, or -1 if no shard that avoids {@code server} can take the chunk. */
     private long shedChunk(int chunk, int donor, int server) {
+        IntSet hostedShards = new IntLinkedOpenHashSet();
+        loads.getDiskSpace().getShards(server).forEach(shard -> hostedShards.add(shard.getId()));
         List<Integer> allowed = DrainDriver.getAllowedRecipients(context.state(), chunk, donor).stream()
-                .filter(shard -> shard != donor && !context.state()
-                        .getTopology()
-                        .getShards(shard)
-                        .getReplicasList()
-                        .contains(server))
+                .filter(shard -> !hostedShards.contains((int) shard))
                 .toList();
         if (!loads.getDiskSpace().hasPlannedReplica(server)) {
             return openMove(chunk, donor, allowed, DiskSpace.BALANCE_LIMIT);
@@ -185,7 +187,8 @@ final class ChunkRepair {
             return -1;
         }
 
-        return opener.openSingleMove(chunk, recipient, "");
+        remainingChunkCount = slice.hasTimeLeft() ? remainingChunkCount : 0;
+return opener.openSingleMove(chunk, recipient, "");
     }
 
     private int findRecipient(int donor, List<Integer> allowed, long byteCount, double limit) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinator does as the leader of one term. It holds no state that a safety rule depends on. */
 public final class Leader implements StateListener {
+private static final long PLACEMENT_DELAY_MS = 25;
+
     private final LeaderContext context;
     private final Proposer proposer;
     private final DirectiveSender directives;
@@ -200,10 +202,9 @@ removals = new NodeRemovals(context, loads, replicaRepair);
     }
 
     public void onTick() {
-        operationRates.onTick();
-        topologyDriver.onTick();
-        replicaProgress.onTick();
-removals.onTick();
+        // A separate turn, so that a stop waits for only one of the two parts.
+context.env().scheduler().schedule(PLACEMENT_DELAY_MS, this::advancePlacement);
+        
         
         loads.onTick();
         jobs.onTick();
@@ -258,6 +259,15 @@ removals.onTick();
     public void onSettingsChanged() {
         directives.markAllChanged();
         topologyPublisher.onSettingsChanged();
+    }
+
+    private void advancePlacement() {
+        if (!closed) {
+            operationRates.onTick();
+            topologyDriver.onTick();
+            replicaProgress.onTick();
+            removals.onTick();
+        }
     }
 
     private void advanceJobsAndBalancer() {

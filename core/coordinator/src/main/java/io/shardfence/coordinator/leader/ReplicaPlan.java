@@ -28,7 +28,7 @@ final class ReplicaPlan {
     private static final double MAX_COPIED_SURPLUS = 0.05;
 
 /** If nothing has moved for this long, a rule, a window or the size of its chunks keeps a shard from shrinking. */
-private static final long SHRINK_TIMEOUT_MS = 5_000;
+private static final long SHRINK_TIMEOUT_MS = 1_000;
 
     private final PlacementSnapshot snapshot;
     private final Inputs inputs;

@@ -243,12 +243,15 @@ final class ReplicaRepair {
         Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
         for (ShardInfo changed : changes) {
             ShardInfo shard = context.state().getTopology().getShards(changed.getId());
-            // A planned replica already counts on its server.
-            changed.getReplicasList().stream()
-                    .filter(server -> !shard.getReplicasList().contains(server) && server != shard.getPlannedMove().getToNode())
-                    .forEach(server -> bytesByServer.addTo(server, loads.getDiskSpace().getReplicaBytes(shard.getId())));
+            long byteCount = loads.getDiskSpace().getReplicaBytes(shard.getId());
+            changed.getReplicasList().stream().filter(server -> !shard.getReplicasList().contains(server)).forEach(server -> bytesByServer.addTo(server, byteCount));
+            if (shard.hasPlannedMove() && shard.getPlannedMove().getToNode() != changed.getPlannedMove().getToNode()) {
+                // A planned replica already counts on its server.
+                bytesByServer.addTo(shard.getPlannedMove().getToNode(), -byteCount);
+            }
         }
-        return bytesByServer;
+        bytesByServer.values().removeIf(byteCount -> byteCount <= 0);
+return bytesByServer;
     }
 
     private ReplicaPlan.Inputs collectInputs() {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardLoads {
     static final long CHUNK_COST_BYTES = 64 << 10;
 
+/** A large cluster measures its disks less often, which keeps that work near 1% of the thread. */
+private static final int MEASURED_NODES_PER_MS = 4;
+
     private final LeaderContext context;
     private final List<Projection> projections = new ArrayList<>();
 
@@ -36,6 +39,7 @@ private boolean hasUnevenServer;
 private long nextDeviationCheckMs = Long.MIN_VALUE;
 private long meanBytes;
     private @Nullable DiskSpace diskSpace;
+private long diskSpaceExpiryMs;
 
     private static final class Projection {
         long incomingBytes;
@@ -90,22 +94,21 @@ private long meanBytes;
         if (context.getNowMs() >= nextDeviationCheckMs) {
             nextDeviationCheckMs = context.getNowMs() + NodeLiveness.HEARTBEAT_INTERVAL_MS;
             hasUnevenServer = ServerDeviations.hasUnevenServer(context, shard -> getWeight(shard) * (double) meanBytes);
-        }
-        diskSpace = null;
-    }
+        } diskSpace = context.getNowMs() < diskSpaceExpiryMs ? diskSpace : null; }
 
-    boolean hasUnevenServer() { return hasUnevenServer; }
+ boolean hasUnevenServer() { return hasUnevenServer; }
 
 long getRecentGrowthBytes() {
         return growth.getRecentGrowthBytes();
     }
 
-    /** Returns the disks as of this tick, with the moves proposed since. */
+    /** Returns the disks as of a recent tick, with the moves proposed since. */
     DiskSpace getDiskSpace() {
         if (diskSpace == null
                 || diskSpace.getTopologyVersion()
                         != context.state().getTopology().getVersion()) {
             diskSpace = createDiskSpace();
+ diskSpaceExpiryMs = context.getNowMs() + context.state().getTopology().getNodesCount() / MEASURED_NODES_PER_MS;
         }
         return diskSpace;
     }

@@ -127,6 +127,20 @@ class HealingTest {
                 .containsExactly("shard 0", "shard 1");
     }
 
+    @Test
+    void statusNamesARuleThatADrainHasLeftWithTooFewShards() {
+        CoordinatorCluster cluster = new CoordinatorCluster(20, 20, 20, 20, 20);
+        cluster.runSuccessfully(Commands.createReshard("pin", "0%..100%", 3, 4));
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        assertThat(cluster.getStatus().getPlacementWarningsList()).isEmpty();
+
+        cluster.runSuccessfully(Commands.createDrain("drain", 4));
+        cluster.waitUntilCommitted("drain");
+
+        assertThat(cluster.getStatus().getPlacementWarningsList()).singleElement().asString().startsWith("rule pin keeps 4.0 times the mean");
+    }
+
     /** Each shard's report is up to a second old, and each chunk's size is an estimate with an error of 6%. */
     @Test
     void importOfEvenlyHashedKeysMovesNothing() {

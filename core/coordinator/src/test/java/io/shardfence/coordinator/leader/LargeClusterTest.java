@@ -13,12 +13,11 @@ class LargeClusterTest {
     private static final int SERVER_COUNT = 999;
 
     @Test
-    void stopIsAnsweredBetweenTheStepsOfAPlanForALostZone() {
+    void stopIsAnsweredWhileAPlanForALostZoneIsComputed() {
         CoordinatorCluster cluster = FullClusters.createCluster(SERVER_COUNT, SERVER_COUNT, 3, 0.76);
         IntStream.range(0, SERVER_COUNT / 3).forEach(index -> cluster.shards.deadServers.add(FIRST_SERVER + 3 * index));
+        cluster.scheduler.setComputationDurationMs(60_000);
         cluster.scheduler.runFor(FullClusters.REPAIR_TIMEOUT_MS + 2_500);
-        assertThat(cluster.getStatus().getPendingReplicaWorkList())
-                .contains("the placement of replicas is being planned");
 
         cluster.runSuccessfully(Commands.createStop("stop"));
 

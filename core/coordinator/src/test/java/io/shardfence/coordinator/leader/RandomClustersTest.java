@@ -61,7 +61,7 @@ class RandomClustersTest {
 
     /** The recipients lacked a percent, blocked each other's chunk moves, or left the last shard too large to place. */
     @ParameterizedTest
-    @ValueSource(ints = {52, 86, 110, 125})
+    @ValueSource(ints = {25, 52, 86, 110, 125})
     void tightRepairEnds(int seed) {
         runRepair(createRandom(seed));
     }
