@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.RebuildStatus;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppendReply;
@@ -278,15 +279,15 @@ final class Leader {
         for (Replicator replicator : replicators.values()) {
             anyLogFull |= replicator.isResponsive() && replicator.getProgress().getLogFull();
             anyOutOfSpace |= replicator.getProgress().getOutOfSpace();
-            anyThrottling |= replicator.isResponsive()
-                    && replicator.getProgress().getRebuild().getThrottlingWrites();
+            RebuildStatus rebuild = replicator.getProgress().getRebuild();
+anyThrottling |= replicator.isResponsive() && rebuild.getThrottlingWrites() && (rebuild.getPreviouslyOutrun() || !areVotersHealthy());
         }
         fullDiskNeeded = anyOutOfSpace && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
         fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.hasLogSpace() ? 1 : 0) == 0;
-        throttled = fullLogNeeded || (anyThrottling && !areVotersHealthy());
+        throttled = fullLogNeeded || anyThrottling;
     }
 
-    /** Beside healthy voters a rebuild restores no redundancy, so it is not worth refusing a write. */
+    /** Beside healthy voters a rebuild restores no redundancy, so it refuses writes only if it cannot end otherwise. */
     private boolean areVotersHealthy() {
         return group.getVoters().stream()
                 .map(voter -> replicators.get((int) voter))

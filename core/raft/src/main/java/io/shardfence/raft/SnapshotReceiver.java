@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * replica has to keep it. See journal/rebuild-by-tables.md.
  */
 final class SnapshotReceiver {
+/** A pause or a burst of writes can outrun one transfer, which is no reason to slow the writes during the next. */
+private static final int MAX_UNTHROTTLED_TRANSFER_COUNT = 2;
+
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
     private static final int MAX_ACTIVE_GROUPS_PER_HOST = 8;
     private static final long RETRY_MS = 100;
@@ -38,6 +41,9 @@ final class SnapshotReceiver {
     private @Nullable IncomingSnapshot snapshot;
     /** A committed entry that the leader has discarded and that this log lacks, or 0. */
     private long missingIndex;
+
+private long lastOutrunTransferId;
+private int outrunTransferCount;
 
     private boolean replacingLog;
     private int attemptCount;
@@ -92,11 +98,12 @@ final class SnapshotReceiver {
                     .build();
         }
         long ingestedByteCount = phase == Phase.INSTALLING ? record.getRowByteCount() : 0;
-        return status.setSource(record.getSource())
+        long receivedByteCount = snapshot == null ? ingestedByteCount : snapshot.getReceivedByteCount();
+return status.setSource(record.getSource())
                 .setWait(snapshot == null ? RebuildWait.REBUILD_WAIT_DISK : snapshot.getWait())
-                .setReceivedByteCount(snapshot == null ? ingestedByteCount : snapshot.getReceivedByteCount())
-                .setTotalByteCount(record.getRowByteCount())
+                .setReceivedByteCount(receivedByteCount).setTotalByteCount(record.getRowByteCount() == 0 ? 0 : Math.max(receivedByteCount, record.getRowByteCount()))
                 .setThrottlingWrites(isOutrunByWrites())
+.setPreviouslyOutrun(outrunTransferCount > MAX_UNTHROTTLED_TRANSFER_COUNT)
                 .build();
     }
 
@@ -154,7 +161,8 @@ final class SnapshotReceiver {
         } else if (snapshot != null && (isBehindLog() || snapshot.isSourceLost())) {
             abandonTransfer();
         } else if (snapshot != null) {
-            snapshot.onTick();
+            if (isOutrunByWrites() && lastOutrunTransferId != record.getTransferId()) { lastOutrunTransferId = record.getTransferId(); outrunTransferCount++; }
+snapshot.onTick();
         }
         return needsSnapshot() || phase != Phase.IDLE;
     }

@@ -253,15 +253,7 @@ class SnapshotTest {
 
     @Test
     void writesAreNotSlowedForANewMemberBesideHealthyVoters() {
-        TestCluster cluster = new TestCluster(1, 3, TestCluster.TINY_OPTIONS);
-        cluster.bootstrapGroup(GROUP, List.of(1, 2));
-        while (cluster.getReplica(1).log.getBaseIndex() < 300
-                || cluster.getReplica(2).log.getBaseIndex() < 300) {
-            cluster.commitCommands(50);
-        }
-        cluster.getNode(3).host.getPacer().setRateLimit(1_000);
-        cluster.setTargetVoters(GROUP, List.of(1, 2, 3));
-        cluster.scheduler.repeat(5, () -> cluster.getMachine(1).proposeCommand(200));
+TestCluster cluster = createWithOutrunNewMember();
         cluster.waitUntil(
                 () -> cluster.getNode(3).host.describeRebuilds().stream().anyMatch(RebuildStatus::getThrottlingWrites));
         long firstIndex = cluster.getHistory(GROUP).getLastIndex();
@@ -269,6 +261,15 @@ class SnapshotTest {
         cluster.scheduler.runFor(1_000);
 
         assertThat(cluster.getHistory(GROUP).getLastIndex() - firstIndex).isGreaterThanOrEqualTo(195);
+    }
+
+    @Test
+    void newMemberJoinsAlthoughWritesOutranItsFirstTransfer() {
+        TestCluster cluster = createWithOutrunNewMember();
+
+cluster.waitUntil(() -> cluster.getReplica(1).getVoters().contains(3));
+
+        assertThat(cluster.getReplica(3).applier.hasState()).isTrue();
     }
 
     @Test
@@ -386,4 +387,17 @@ class SnapshotTest {
         }
         return cluster;
     }
+
+private static TestCluster createWithOutrunNewMember() {
+        TestCluster cluster = new TestCluster(1, 3, TestCluster.TINY_OPTIONS);
+        cluster.bootstrapGroup(GROUP, List.of(1, 2));
+        while (cluster.getReplica(1).log.getBaseIndex() < 300
+                || cluster.getReplica(2).log.getBaseIndex() < 300) {
+            cluster.commitCommands(50);
+        }
+        cluster.getNode(3).host.getPacer().setRateLimit(1_000);
+        cluster.setTargetVoters(GROUP, List.of(1, 2, 3));
+        cluster.scheduler.repeat(5, () -> cluster.getMachine(1).proposeCommand(200));
+return cluster;
+}
 }
