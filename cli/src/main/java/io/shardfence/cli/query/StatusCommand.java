@@ -122,7 +122,9 @@ public final class StatusCommand extends ClusterCommand {
         status.getPlacementWarningsList().forEach(warning -> text.add("Warning:  " + Text.escapeUnprintable(warning)));
         if (status.hasReplicaForecast()) {
             text.add("Replicas: " + JobText.describeForecast(status.getReplicaForecast())
-                    + (status.hasReplicaWaitingFor() ? ", waiting for " + Text.escapeUnprintable(status.getReplicaWaitingFor()) : ""));
+                    + (status.hasReplicaWaitingFor()
+                            ? ", waiting for " + Text.escapeUnprintable(status.getReplicaWaitingFor())
+                            : ""));
         }
         if (status.hasBalancerForecast()) {
             text.add("Balancer: " + JobText.describeForecast(status.getBalancerForecast())

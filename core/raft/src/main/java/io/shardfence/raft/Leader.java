@@ -1,6 +1,5 @@
 package io.shardfence.raft;
 
-import io.shardfence.protocol.wire.RebuildStatus;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppendReply;
@@ -8,6 +7,7 @@ import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftProgress;
 import io.shardfence.protocol.wire.RaftSignal;
+import io.shardfence.protocol.wire.RebuildStatus;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -280,7 +280,9 @@ final class Leader {
             anyLogFull |= replicator.isResponsive() && replicator.getProgress().getLogFull();
             anyOutOfSpace |= replicator.getProgress().getOutOfSpace();
             RebuildStatus rebuild = replicator.getProgress().getRebuild();
-anyThrottling |= replicator.isResponsive() && rebuild.getThrottlingWrites() && (rebuild.getPreviouslyOutrun() || !areVotersHealthy());
+            anyThrottling |= replicator.isResponsive()
+                    && rebuild.getThrottlingWrites()
+                    && (rebuild.getPreviouslyOutrun() || !areVotersHealthy());
         }
         fullDiskNeeded = anyOutOfSpace && getQuorumValue(1, replicator -> replicator.acceptsEntries() ? 1 : 0) == 0;
         fullLogNeeded = anyLogFull && getQuorumValue(1, replicator -> replicator.hasLogSpace() ? 1 : 0) == 0;

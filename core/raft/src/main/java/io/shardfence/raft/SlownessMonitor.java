@@ -56,7 +56,7 @@ final class SlownessMonitor {
         return link != null && link.lastHeartbeat.getSlow();
     }
 
-    /** Returns whether every link has recently had a slow round trip. Heartbeats alone are too few to confirm loss. */
+    /** Returns whether half of the links have recently had a slow round trip. Heartbeats alone are too few to confirm loss. */
     boolean needsProbes() {
         return needsProbes;
     }
@@ -91,9 +91,8 @@ final class SlownessMonitor {
         }
         intervalEndMs = nowMs + INTERVAL_MS;
         endInterval();
-        needsProbes = exceedsPeers(
-                getLinkMinimum(latency -> latency.maxSampleMs) - pauseDuration.maxSampleMs,
-                RaftHeartbeat::getSlowRoundTripMs);
+        needsProbes =
+                exceedsPeers(getMedianLinkPeakMs() - pauseDuration.maxSampleMs, RaftHeartbeat::getSlowRoundTripMs);
         SlowResource found = findSlowResource();
         if (found != SlowResource.SLOW_RESOURCE_NONE) {
             lastSlowMs = nowMs;
@@ -141,6 +140,15 @@ final class SlownessMonitor {
                 .toArray();
         return thresholdsMs.length >= MIN_PEER_COUNT
                 && ownLatencyMs >= Math.max(MIN_LATENCY_MS, thresholdsMs[thresholdsMs.length / 2]);
+    }
+
+    private long getMedianLinkPeakMs() {
+        return links.values().stream()
+                .mapToLong(link -> link.latency.maxSampleMs)
+                .sorted()
+                .skip(links.size() / 2)
+                .findFirst()
+                .orElse(0);
     }
 
     private long getLinkMinimum(ToLongFunction<SustainedLatency> statistic) {

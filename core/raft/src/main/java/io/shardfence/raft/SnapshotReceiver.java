@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * replica has to keep it. See journal/rebuild-by-tables.md.
  */
 final class SnapshotReceiver {
-/** A pause or a burst of writes can outrun one transfer, which is no reason to slow the writes during the next. */
-private static final int MAX_UNTHROTTLED_TRANSFER_COUNT = 2;
+    /** A pause or a burst of writes can outrun one transfer, which is no reason to slow the writes during the next. */
+    private static final int MAX_UNTHROTTLED_TRANSFER_COUNT = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
     private static final int MAX_ACTIVE_GROUPS_PER_HOST = 8;
@@ -42,8 +42,8 @@ private static final int MAX_UNTHROTTLED_TRANSFER_COUNT = 2;
     /** A committed entry that the leader has discarded and that this log lacks, or 0. */
     private long missingIndex;
 
-private long lastOutrunTransferId;
-private int outrunTransferCount;
+    private long lastOutrunTransferId;
+    private int outrunTransferCount;
 
     private boolean replacingLog;
     private int attemptCount;
@@ -99,11 +99,13 @@ private int outrunTransferCount;
         }
         long ingestedByteCount = phase == Phase.INSTALLING ? record.getRowByteCount() : 0;
         long receivedByteCount = snapshot == null ? ingestedByteCount : snapshot.getReceivedByteCount();
-return status.setSource(record.getSource())
+        return status.setSource(record.getSource())
                 .setWait(snapshot == null ? RebuildWait.REBUILD_WAIT_DISK : snapshot.getWait())
-                .setReceivedByteCount(receivedByteCount).setTotalByteCount(record.getRowByteCount() == 0 ? 0 : Math.max(receivedByteCount, record.getRowByteCount()))
+                .setReceivedByteCount(receivedByteCount)
+                .setTotalByteCount(
+                        record.getRowByteCount() == 0 ? 0 : Math.max(receivedByteCount, record.getRowByteCount()))
                 .setThrottlingWrites(isOutrunByWrites())
-.setPreviouslyOutrun(outrunTransferCount > MAX_UNTHROTTLED_TRANSFER_COUNT)
+                .setPreviouslyOutrun(outrunTransferCount > MAX_UNTHROTTLED_TRANSFER_COUNT)
                 .build();
     }
 
@@ -161,8 +163,11 @@ return status.setSource(record.getSource())
         } else if (snapshot != null && (isBehindLog() || snapshot.isSourceLost())) {
             abandonTransfer();
         } else if (snapshot != null) {
-            if (isOutrunByWrites() && lastOutrunTransferId != record.getTransferId()) { lastOutrunTransferId = record.getTransferId(); outrunTransferCount++; }
-snapshot.onTick();
+            if (isOutrunByWrites() && lastOutrunTransferId != record.getTransferId()) {
+                lastOutrunTransferId = record.getTransferId();
+                outrunTransferCount++;
+            }
+            snapshot.onTick();
         }
         return needsSnapshot() || phase != Phase.IDLE;
     }

@@ -253,7 +253,7 @@ class SnapshotTest {
 
     @Test
     void writesAreNotSlowedForANewMemberBesideHealthyVoters() {
-TestCluster cluster = createWithOutrunNewMember();
+        TestCluster cluster = createWithOutrunNewMember();
         cluster.waitUntil(
                 () -> cluster.getNode(3).host.describeRebuilds().stream().anyMatch(RebuildStatus::getThrottlingWrites));
         long firstIndex = cluster.getHistory(GROUP).getLastIndex();
@@ -267,7 +267,7 @@ TestCluster cluster = createWithOutrunNewMember();
     void newMemberJoinsAlthoughWritesOutranItsFirstTransfer() {
         TestCluster cluster = createWithOutrunNewMember();
 
-cluster.waitUntil(() -> cluster.getReplica(1).getVoters().contains(3));
+        cluster.waitUntil(() -> cluster.getReplica(1).getVoters().contains(3));
 
         assertThat(cluster.getReplica(3).applier.hasState()).isTrue();
     }
@@ -388,7 +388,7 @@ cluster.waitUntil(() -> cluster.getReplica(1).getVoters().contains(3));
         return cluster;
     }
 
-private static TestCluster createWithOutrunNewMember() {
+    private static TestCluster createWithOutrunNewMember() {
         TestCluster cluster = new TestCluster(1, 3, TestCluster.TINY_OPTIONS);
         cluster.bootstrapGroup(GROUP, List.of(1, 2));
         while (cluster.getReplica(1).log.getBaseIndex() < 300
@@ -398,6 +398,6 @@ private static TestCluster createWithOutrunNewMember() {
         cluster.getNode(3).host.getPacer().setRateLimit(1_000);
         cluster.setTargetVoters(GROUP, List.of(1, 2, 3));
         cluster.scheduler.repeat(5, () -> cluster.getMachine(1).proposeCommand(200));
-return cluster;
-}
+        return cluster;
+    }
 }

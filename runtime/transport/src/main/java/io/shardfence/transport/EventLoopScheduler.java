@@ -1,14 +1,14 @@
 package io.shardfence.transport;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import io.netty.channel.EventLoop;
 import io.shardfence.protocol.env.Scheduler;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Divides an event loop's time into turns: the input that is ready, then the deferred tasks, then one flush. */
 final class EventLoopScheduler implements Scheduler {
@@ -54,7 +54,8 @@ final class EventLoopScheduler implements Scheduler {
     @Override
     public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
         CompletableFuture<T> result = CompletableFuture.supplyAsync(computation);
-        var unused = result.whenCompleteAsync((value, failure) -> runLogic(() -> callback.accept(result.join())), eventLoop);
+        var unused =
+                result.whenCompleteAsync((value, failure) -> runLogic(() -> callback.accept(result.join())), eventLoop);
     }
 
     /** Runs {@code task} after this turn's deferred tasks. */

@@ -1,10 +1,10 @@
 package io.shardfence.fakes;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import io.shardfence.protocol.env.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One process's view of the {@link FakeScheduler}, from its start to its crash, with its own clocks. */

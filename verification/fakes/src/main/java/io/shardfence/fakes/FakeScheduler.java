@@ -1,11 +1,11 @@
 package io.shardfence.fakes;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import io.shardfence.protocol.env.Scheduler;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,7 @@ public final class FakeScheduler implements Scheduler {
 
     /** Longer than a commit, so that the state can change during a background computation. */
     private long computationDurationMs = 20;
+
     private long nextSequence;
     private long eventCount;
     private long traceHash;
@@ -69,11 +70,16 @@ public final class FakeScheduler implements Scheduler {
 
     @Override
     public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
-        schedule(computationDurationMs, () -> callback.accept(computation.get())); }
+        schedule(computationDurationMs, () -> callback.accept(computation.get()));
+    }
 
-public void setComputationDurationMs(long durationMs) { computationDurationMs = durationMs; }
+    public void setComputationDurationMs(long durationMs) {
+        computationDurationMs = durationMs;
+    }
 
-long getComputationDurationMs() { return computationDurationMs; }
+    long getComputationDurationMs() {
+        return computationDurationMs;
+    }
 
     /** Runs events until {@code condition} holds, checking it after each. Returns false after {@code timeoutMs}. */
     public boolean runUntil(BooleanSupplier condition, long timeoutMs) {

@@ -32,7 +32,7 @@ final class Balancer {
     private final ShardLoads loads;
     private final KeptCopies keptCopies;
     private final ChunkRepair repair;
-private final TimeSlice slice;
+    private final TimeSlice slice;
     private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
     /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
     private final Long2IntLinkedOpenHashMap lastChunkByPair = new Long2IntLinkedOpenHashMap();
@@ -43,7 +43,7 @@ private final TimeSlice slice;
         this.loads = loads;
         this.keptCopies = keptCopies;
         this.repair = repair;
-slice = new TimeSlice(context.env().scheduler());
+        slice = new TimeSlice(context.env().scheduler());
         lastChunkByPair.defaultReturnValue(-1);
     }
 
@@ -71,7 +71,7 @@ slice = new TimeSlice(context.env().scheduler());
             queued.addSent(shard, loads.getSingleOutgoingLoad(shard));
             queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
         }
-slice.restart();
+        slice.restart();
         long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
 
         fillSlots(queued, maxQueuedLoad, minFreeCount);
@@ -146,7 +146,8 @@ slice.restart();
     private Stream<BalanceRound> createRounds(long noiseBytes, IntPredicate canDonate, IntPredicate canReceive) {
         boolean isBalancing =
                 opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
-        Tolerance tolerance = new Tolerance(isBalancing || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
+        Tolerance tolerance = new Tolerance(
+                isBalancing || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
         Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
                 .filter(rule -> rule.shards().size() > 1)
                 .map(rule -> createRound(rule, rule.shards().stream(), tolerance, canDonate, canReceive));

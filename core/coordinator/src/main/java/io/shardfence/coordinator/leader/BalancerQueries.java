@@ -14,7 +14,8 @@ record BalancerQueries(
         ShardLoads loads,
         ProgressMeter meter,
         ChunkRepair chunkRepair,
-        ReplicaProgress replicaProgress, ReplicaRepair replicaRepair) {
+        ReplicaProgress replicaProgress,
+        ReplicaRepair replicaRepair) {
     /** Adds the moves in flight, the pending work and the forecast to {@code status}. Returns whether work remains to begin. */
     boolean describeBalancer(StatusReply.Builder status) {
         status.setMovesInFlight(opener.getMovesInFlight())

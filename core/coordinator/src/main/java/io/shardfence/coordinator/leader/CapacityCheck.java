@@ -1,10 +1,10 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.coordinator.state.JobPlan;
 import io.shardfence.coordinator.state.JobPlanner;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.NodeRole;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -31,7 +31,9 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** Keeps other moves and jobs from taking the room of an admitted reshard until its copies exist. The result releases it. */
     Runnable reserveRoom(CoordinatorAction action) {
         Command command = action.getBeginJob();
-        if (!command.hasReshard() || !action.getCapacityRefusal().isEmpty() || context.state().commands.isRecorded(command)) {
+        if (!command.hasReshard()
+                || !action.getCapacityRefusal().isEmpty()
+                || context.state().commands.isRecorded(command)) {
             return () -> {};
         }
         return loads.reserveRoom(estimateReceivedBytes(new JobPlanner(context.state()).planJob(command)));
@@ -79,15 +81,16 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
     private Int2LongMap estimateReceivedBytes(JobPlan plan) {
         Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
         for (JobPlan.Transfer transfer : plan.transfers()) {
-            long byteCount = loads.getDiskSpace().getRatios()
+            long byteCount = loads.getDiskSpace()
+                    .getRatios()
                     .toStoredBytes(
                             transfer.donor(), context.estimateByteCount(transfer.donor(), transfer.getChunkCount()));
             getReplicas(transfer.recipient()).forEach(server -> bytesByServer.addTo(server, byteCount));
         }
-return bytesByServer;
-}
+        return bytesByServer;
+    }
 
-/** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
+    /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
     private Optional<String> checkDrain(int shard) {
         DiskSpace space = loads.createDiskSpace();
         long totalBytes = space.getRatios()

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.PlacementRules;
@@ -12,6 +11,7 @@ import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +30,7 @@ final class ChunkRepair {
     private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
-private final TimeSlice slice;
+    private final TimeSlice slice;
     /** For each rule, the shards outside it that own some of its chunks. A rule without any is checked no further. */
     private final Map<PlacementRules.Rule, IntList> violatorsByRule = new LinkedHashMap<>();
 
@@ -52,13 +52,13 @@ private final TimeSlice slice;
         this.context = context;
         this.opener = opener;
         this.loads = loads;
-slice = new TimeSlice(context.env().scheduler());
+        slice = new TimeSlice(context.env().scheduler());
     }
 
     /** A filling disk does not wait for a daily window. */
     void openMoves(boolean isWindowOpen) {
         remainingChunkCount = MAX_CHUNKS_PER_TICK;
-slice.restart();
+        slice.restart();
         sheddingByServer
                 .values()
                 .removeIf(shedding -> context.getNowMs() >= Math.max(shedding.expiryMs, shedding.retryMs));
@@ -188,7 +188,7 @@ slice.restart();
         }
 
         remainingChunkCount = slice.hasTimeLeft() ? remainingChunkCount : 0;
-return opener.openSingleMove(chunk, recipient, "");
+        return opener.openSingleMove(chunk, recipient, "");
     }
 
     private int findRecipient(int donor, List<Integer> allowed, long byteCount, double limit) {

@@ -1,13 +1,14 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.shardfence.protocol.wire.ShardInfo;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
-import java.util.function.IntToDoubleFunction;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.ShardInfo;
+import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+
 /** Predicts how full the servers will be once the balancer has given each shard its share of a placement. */
 final class FullnessForecast {
     private final PlacementSnapshot snapshot;
@@ -19,10 +20,13 @@ final class FullnessForecast {
     FullnessForecast(PlacementSnapshot snapshot) {
         this.snapshot = snapshot;
         List<ShardInfo> shards = snapshot.topology().getShardsList();
-        shards.forEach(shard -> replicasByShard.add(snapshot.servers().listRemaining(Topologies.getPlannedReplicas(shard))));
+        shards.forEach(
+                shard -> replicasByShard.add(snapshot.servers().listRemaining(Topologies.getPlannedReplicas(shard))));
         bytesByShard = new double[shards.size()];
-        meanShardBytes = snapshot.space().getRatios().getMedianRatio() * (double) snapshot.totalRowBytes()
-                / (double) Math.max(1, shards.stream().filter(ShardWeights::sharesLoad).count());
+        meanShardBytes = snapshot.space().getRatios().getMedianRatio()
+                * (double) snapshot.totalRowBytes()
+                / (double) Math.max(
+                        1, shards.stream().filter(ShardWeights::sharesLoad).count());
     }
 
     /** Replaces the shard's planned replicas. It keeps its share until {@link #fitShares}. */
@@ -34,10 +38,12 @@ final class FullnessForecast {
 
     /** Gives each shard its share of the present placement, which costs many passes over the shards. Returns their weights. */
     double[] fitShares() {
-        double[] weights = ShardWeights.computeWeights(snapshot.topology(), shard -> replicasByShard.get(shard.getId()));
+        double[] weights =
+                ShardWeights.computeWeights(snapshot.topology(), shard -> replicasByShard.get(shard.getId()));
         bytesByServer.clear();
         for (int shard = 0; shard < weights.length; shard++) {
-            bytesByShard[shard] = ShardWeights.sharesLoad(snapshot.topology().getShards(shard)) ? weights[shard] * meanShardBytes : 0;
+            bytesByShard[shard] =
+                    ShardWeights.sharesLoad(snapshot.topology().getShards(shard)) ? weights[shard] * meanShardBytes : 0;
             countShard(shard, bytesByShard[shard]);
         }
         return weights;
@@ -54,9 +60,16 @@ final class FullnessForecast {
     Map<Integer, Double> computeDeviations(List<Integer> servers) {
         fitShares();
         IntToDoubleFunction disks = Topologies.getDiskWeights(snapshot.topology());
-        double meanFullness = servers.stream().mapToDouble(server -> bytesByServer.get((int) server)).sum() / servers.stream().mapToDouble(disks::applyAsDouble).sum();
+        double meanFullness = servers.stream()
+                        .mapToDouble(server -> bytesByServer.get((int) server))
+                        .sum()
+                / servers.stream().mapToDouble(disks::applyAsDouble).sum();
         Map<Integer, Double> deviations = new LinkedHashMap<>();
-        servers.forEach(server -> deviations.put(server, meanFullness > 0 ? bytesByServer.get((int) server) / disks.applyAsDouble(server) / meanFullness - 1 : 0));
+        servers.forEach(server -> deviations.put(
+                server,
+                meanFullness > 0
+                        ? bytesByServer.get((int) server) / disks.applyAsDouble(server) / meanFullness - 1
+                        : 0));
         return deviations;
     }
 

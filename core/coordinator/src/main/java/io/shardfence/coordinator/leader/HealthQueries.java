@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.Topologies;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
@@ -103,13 +102,17 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
             return !group.isAvailable() || group.hasUnusableMember();
         }
         ShardInfo shard = context.state().getTopology().getShards(group.group());
-        return group.members().stream().anyMatch(member -> member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
+        return group.members().stream()
+                .anyMatch(member ->
+                        member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
     }
 
     private boolean isInTransit(ShardInfo shard, MemberHealth member) {
         int node = member.getNode();
         return !shard.getReplicasList().contains(node)
-                || ( !member.getVoter() && context.liveness().isWorking(node) && member.getState() != ReplicaState.REPLICA_STATE_DISK_FULL);
+                || (!member.getVoter()
+                        && context.liveness().isWorking(node)
+                        && member.getState() != ReplicaState.REPLICA_STATE_DISK_FULL);
     }
 
     /** A retired shard holds no row. It matters only that it can answer stale routes and snapshots. */

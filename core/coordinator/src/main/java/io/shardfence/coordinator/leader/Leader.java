@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinator does as the leader of one term. It holds no state that a safety rule depends on. */
 public final class Leader implements StateListener {
-private static final long PLACEMENT_DELAY_MS = 25;
+    private static final long PLACEMENT_DELAY_MS = 25;
 
     private final LeaderContext context;
     private final Proposer proposer;
@@ -32,7 +32,7 @@ private static final long PLACEMENT_DELAY_MS = 25;
     private final ShardLoads loads;
     private final ReplicaRepair replicaRepair;
     private final ReplicaProgress replicaProgress;
-private final NodeRemovals removals;
+    private final NodeRemovals removals;
     private final OperationRates operationRates;
     private final HotChunkMover hotChunkMover;
     private final ChunkSplitter splitter;
@@ -59,7 +59,7 @@ private final NodeRemovals removals;
         loads = new ShardLoads(context);
         replicaRepair = new ReplicaRepair(context, loads);
         replicaProgress = new ReplicaProgress(context, replicaRepair);
-removals = new NodeRemovals(context, loads, replicaRepair);
+        removals = new NodeRemovals(context, loads, replicaRepair);
         CapacityCheck capacity = new CapacityCheck(context, loads);
         opener = new MoveOpener(context, proposer, loads);
         keptCopies = new KeptCopies(context, proposer, opener);
@@ -92,7 +92,15 @@ removals = new NodeRemovals(context, loads, replicaRepair);
                         moves,
                         directives,
                         new BalancerQueries(
-                                context, balancer, moves, opener, loads, balancerMeter, chunkRepair, replicaProgress, replicaRepair),
+                                context,
+                                balancer,
+                                moves,
+                                opener,
+                                loads,
+                                balancerMeter,
+                                chunkRepair,
+                                replicaProgress,
+                                replicaRepair),
                         jobQueries),
                 jobQueries,
                 loads);
@@ -105,7 +113,7 @@ removals = new NodeRemovals(context, loads, replicaRepair);
                 .setBeginTerm(BeginTerm.newBuilder().setLeaderNode(context.env().nodeId())));
         proposer.flushActions();
         moves.inheritCopies();
-        
+
         loads.onTick();
         jobs.onTick();
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
@@ -203,9 +211,8 @@ removals = new NodeRemovals(context, loads, replicaRepair);
 
     public void onTick() {
         // A separate turn, so that a stop waits for only one of the two parts.
-context.env().scheduler().schedule(PLACEMENT_DELAY_MS, this::advancePlacement);
-        
-        
+        context.env().scheduler().schedule(PLACEMENT_DELAY_MS, this::advancePlacement);
+
         loads.onTick();
         jobs.onTick();
         stopGrace.submitDueCalls();

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.stream.IntStream;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -18,8 +17,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a change of nodes through the rules of replica repair, on a background thread, and changes nothing. */
@@ -67,9 +66,16 @@ final class NodePlanTask implements QueryTask {
         if (outcome.hasNodeId() && change.getNode().getRole() == NodeRole.NODE_ROLE_SERVER) {
             states.available().add(outcome.getNodeId());
         }
-        PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(context, after.build(), states, loads.createDiskSpace(), server -> change.getForce());
-        long[] rowBytesByShard = IntStream.range(0, after.getShardsCount()).mapToLong(shard -> context.reports().getReport(shard).getByteCount()).toArray();
-        context.env().scheduler().computeInBackground(() -> computePlan(snapshot, rowBytesByShard), plan -> result = AdminReply.newBuilder().setNodePlan(plan));
+        PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(
+                context, after.build(), states, loads.createDiskSpace(), server -> change.getForce());
+        long[] rowBytesByShard = IntStream.range(0, after.getShardsCount())
+                .mapToLong(shard -> context.reports().getReport(shard).getByteCount())
+                .toArray();
+        context.env()
+                .scheduler()
+                .computeInBackground(
+                        () -> computePlan(snapshot, rowBytesByShard),
+                        plan -> result = AdminReply.newBuilder().setNodePlan(plan));
     }
 
     private static NodePlanReply.Builder computePlan(PlacementSnapshot snapshot, long[] rowBytesByShard) {
@@ -77,10 +83,18 @@ final class NodePlanTask implements QueryTask {
         Topology.Builder after = snapshot.topology().toBuilder();
         snapshot.topology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
-                .forEach(shard -> after.setShards(shard.getId(), planner.replaceReplica(shard).orElse(shard)));
-        planner.draftMoves(after.getShardsList().stream().filter(planner::canRebalance).toList(), Map.of(), Set.of())
+                .forEach(shard -> after.setShards(
+                        shard.getId(), planner.replaceReplica(shard).orElse(shard)));
+        planner.draftMoves(
+                        after.getShardsList().stream()
+                                .filter(planner::canRebalance)
+                                .toList(),
+                        Map.of(),
+                        Set.of())
                 .forEach(draft -> after.setShards(draft.getId(), draft));
-        return describePlan(snapshot.topology(), after.build(), rowBytesByShard).addAllBlockers(planner.getBlockers().stream().limit(MAX_BLOCKER_COUNT).toList());
+        return describePlan(snapshot.topology(), after.build(), rowBytesByShard)
+                .addAllBlockers(
+                        planner.getBlockers().stream().limit(MAX_BLOCKER_COUNT).toList());
     }
 
     private static NodePlanReply.Builder describePlan(Topology before, Topology after, long[] rowBytesByShard) {

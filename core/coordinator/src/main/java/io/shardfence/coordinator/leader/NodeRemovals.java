@@ -8,10 +8,8 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobState;
-import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import java.util.LinkedHashMap;
@@ -102,7 +100,7 @@ final class NodeRemovals {
             return silentShard;
         }
         if (shards.stream().anyMatch(Topologies::isChangingReplicas)) {
-return RebuildText.describeFirstRebuild(context, shards.stream());
+            return RebuildText.describeFirstRebuild(context, shards.stream());
         }
         return shards.stream()
                 .filter(ShardInfo::hasPlannedMove)
@@ -147,8 +145,12 @@ return RebuildText.describeFirstRebuild(context, shards.stream());
     }
 
     private long getRemainingBytes(ShardInfo shard) {
-return getRowBytes(shard) - context.listNewMembers(shard).mapToLong(member -> ReplicaProgress.getCopiedBytes(member, getRowBytes(shard))).max().orElse(0);
-}
+        return getRowBytes(shard)
+                - context.listNewMembers(shard)
+                        .mapToLong(member -> ReplicaProgress.getCopiedBytes(member, getRowBytes(shard)))
+                        .max()
+                        .orElse(0);
+    }
 
     private List<ShardInfo> listHostedShards(NodeInfo server) {
         return context.state().getTopology().getShardsList().stream()

@@ -1,22 +1,22 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.coordinator.state.PlacementRules;
-import java.util.Comparator;
-import java.util.function.ToDoubleFunction;
 import io.shardfence.coordinator.state.FailureDomain;
+import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardStatus;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Describes the risks that need no action of the coordinator, but that the operator should know of. */
 record PlacementWarnings(LeaderContext context) {
     private static final int MAX_LISTED_SERVER_COUNT = 10;
-private static final double MAX_RULE_SIZE_RATIO = 3;
+    private static final double MAX_RULE_SIZE_RATIO = 3;
 
     List<String> describeWarnings() {
         Stream<String> maintenance = context.state().getTopology().getNodesList().stream()
@@ -24,17 +24,25 @@ private static final double MAX_RULE_SIZE_RATIO = 3;
                 .limit(MAX_LISTED_SERVER_COUNT)
                 .map(node -> node.getName() + " is in maintenance, and is not repaired before "
                         + Instant.ofEpochSecond(node.getMaintenanceEndTimeUs() / 1_000_000));
-        return Stream.of(describeSpread().stream(), maintenance, describeOverloadingRule().stream()).flatMap(warnings -> warnings).toList();
+        return Stream.of(describeSpread().stream(), maintenance, describeOverloadingRule().stream())
+                .flatMap(warnings -> warnings)
+                .toList();
     }
 
     /** Names a rule whose shards must be far larger than the others, as after a drain of one of them. */
     private Optional<String> describeOverloadingRule() {
-        double meanChunkCount = (double) context.state().getTopology().getChunkCount() / Math.max(1, context.state().membership.getActiveShards().size());
-        ToDoubleFunction<PlacementRules.Rule> getSizeRatio = rule -> (rule.end() - rule.start()) / meanChunkCount / rule.shards().size();
+        double meanChunkCount = (double) context.state().getTopology().getChunkCount()
+                / Math.max(1, context.state().membership.getActiveShards().size());
+        ToDoubleFunction<PlacementRules.Rule> getSizeRatio = rule ->
+                (rule.end() - rule.start()) / meanChunkCount / rule.shards().size();
         return context.state().placementRules.getRules().stream()
                 .max(Comparator.comparingDouble(getSizeRatio))
                 .filter(rule -> getSizeRatio.applyAsDouble(rule) > MAX_RULE_SIZE_RATIO)
-                .map(rule -> String.format(Locale.ROOT, "rule %s keeps %.1f times the mean chunk count on each of its shards; `rules remove` lets the balancer spread them", rule.id(), getSizeRatio.applyAsDouble(rule)));
+                .map(rule -> String.format(
+                        Locale.ROOT,
+                        "rule %s keeps %.1f times the mean chunk count on each of its shards; `rules remove` lets the balancer spread them",
+                        rule.id(),
+                        getSizeRatio.applyAsDouble(rule)));
     }
 
     /** Names the shards that depend on one zone or host, unless the cluster has only one. */

@@ -1,11 +1,11 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.ShardInfo;
 import java.util.Optional;
-import io.shardfence.protocol.wire.MemberHealth;
-import java.util.stream.Stream;
-import io.shardfence.protocol.wire.RebuildStatus;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /** Says why a replica is being rebuilt, how far it is, and what bounds its rate. */
 final class RebuildText {
@@ -16,11 +16,11 @@ final class RebuildText {
 
     static Optional<String> describeFirstRebuild(LeaderContext context, Stream<ShardInfo> shards) {
         return shards.flatMap(shard -> context.listNewMembers(shard)
-                            .filter(MemberHealth::hasRebuild)
-                            .map(member -> "the rebuild of shard " + shard.getId() + " on "
-                                    + context.liveness().getNodeName(member.getNode())
-                                    + formatDetails(member.getRebuild())))
-                    .findFirst();
+                        .filter(MemberHealth::hasRebuild)
+                        .map(member -> "the rebuild of shard " + shard.getId() + " on "
+                                + context.liveness().getNodeName(member.getNode())
+                                + formatDetails(member.getRebuild())))
+                .findFirst();
     }
 
     /** Returns a space and a parenthesis, or nothing if no detail is known. */

@@ -1,18 +1,19 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
-import java.util.function.Function;
-import java.util.Optional;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
-import java.util.Set;
-import java.util.TreeSet;
-import io.shardfence.protocol.Topologies;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The next changes of replicas and leaders, and the shards' shares of the placement in which all changes end. It is computed on a
  * background thread, and only read afterwards. See journal/final-placement.md.
@@ -27,8 +28,8 @@ final class ReplicaPlan {
     /** A shard that exceeds its share by this fraction of the mean shard gives chunks away before a replica of it is copied. */
     private static final double MAX_COPIED_SURPLUS = 0.05;
 
-/** If nothing has moved for this long, a rule, a window or the size of its chunks keeps a shard from shrinking. */
-private static final long SHRINK_TIMEOUT_MS = 1_000;
+    /** If nothing has moved for this long, a rule, a window or the size of its chunks keeps a shard from shrinking. */
+    private static final long SHRINK_TIMEOUT_MS = 1_000;
 
     private final PlacementSnapshot snapshot;
     private final Inputs inputs;
@@ -36,7 +37,7 @@ private static final long SHRINK_TIMEOUT_MS = 1_000;
     private final Int2IntLinkedOpenHashMap newReplicaCounts = new Int2IntLinkedOpenHashMap();
     private final List<ShardInfo> changes = new ArrayList<>();
     private final Set<Integer> dueShards = new TreeSet<>();
-private final Backlog backlog;
+    private final Backlog backlog;
     private double @Nullable [] weights;
     private boolean hasQueuedChange;
 
@@ -59,13 +60,19 @@ private final Backlog backlog;
         this.inputs = inputs;
         backlog = new Backlog(new TreeMap<>(earlier.targetsByShard()), new TreeSet<>(earlier.fullServers()));
         planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
-        List<ShardInfo> shards = inputs.ledShards().stream().map(snapshot.topology()::getShards).toList();
+        List<ShardInfo> shards =
+                inputs.ledShards().stream().map(snapshot.topology()::getShards).toList();
         shards.stream()
                 .flatMap(shard -> shard.getReplicasList().stream().skip(shard.getTargetReplicasCount()))
                 .forEach(server -> newReplicaCounts.addTo(server, 1));
         planEach(shards, shard -> planner.replaceReplica(shard).or(() -> planner.moveLeaderOutOfMaintenance(shard)));
         if (changes.isEmpty()) {
-            planOptionalChanges(shards.stream().filter(shard -> !Topologies.isChangingReplicas(shard) && planner.canRebalance(shard)).toList(), earlier, idleMs);
+            planOptionalChanges(
+                    shards.stream()
+                            .filter(shard -> !Topologies.isChangingReplicas(shard) && planner.canRebalance(shard))
+                            .toList(),
+                    earlier,
+                    idleMs);
         }
     }
 
@@ -82,9 +89,11 @@ private final Backlog backlog;
     }
 
     /** Returns the shards whose optional moves wait for neither room nor chunk moves. */
-Set<Integer> getDueShards() { return dueShards; }
+    Set<Integer> getDueShards() {
+        return dueShards;
+    }
 
-Backlog getBacklog() {
+    Backlog getBacklog() {
         return backlog;
     }
 
@@ -121,7 +130,8 @@ Backlog getBacklog() {
         weights = planner.getForecast().fitShares();
         backlog.targetsByShard().clear();
         // The balancer has not yet seen the shares that a new draft brings.
-        boolean hasNewDraft = drafts.stream().anyMatch(draft -> !earlier.targetsByShard().containsKey(draft.getId()));
+        boolean hasNewDraft =
+                drafts.stream().anyMatch(draft -> !earlier.targetsByShard().containsKey(draft.getId()));
         for (ShardInfo draft : drafts) {
             ShardInfo shard = snapshot.topology().getShards(draft.getId());
             if (shard.hasPlannedMove() || draft.hasPlannedMove()) {
@@ -133,8 +143,8 @@ Backlog getBacklog() {
             if (!shard.hasPlannedMove() && !draft.hasPlannedMove()) {
                 backlog.targetsByShard().put(draft.getId(), draft.getTargetReplicasList());
                 if (isDue(shard, draft, hasNewDraft || idleMs < SHRINK_TIMEOUT_MS)) {
- dueShards.add(shard.getId());
- beginDraft(shard, draft);
+                    dueShards.add(shard.getId());
+                    beginDraft(shard, draft);
                 }
             }
         }
@@ -151,13 +161,17 @@ Backlog getBacklog() {
     /** A better spread is worth copying rows that are about to leave. */
     private boolean isDue(ShardInfo shard, ShardInfo draft, boolean expectsChunkMoves) {
         FullnessForecast forecast = planner.getForecast();
-        boolean willShrink = expectsChunkMoves && (double) snapshot.space().getReplicaBytes(shard.getId()) - forecast.getShareBytes(shard.getId()) > MAX_COPIED_SURPLUS * forecast.getMeanShareBytes();
+        boolean willShrink = expectsChunkMoves
+                && (double) snapshot.space().getReplicaBytes(shard.getId()) - forecast.getShareBytes(shard.getId())
+                        > MAX_COPIED_SURPLUS * forecast.getMeanShareBytes();
         return listFullServers(draft).isEmpty() && (!willShrink || planner.improvesSpread(shard, draft));
     }
 
     private List<Integer> listFullServers(ShardInfo draft) {
         ShardInfo shard = snapshot.topology().getShards(draft.getId());
-        return draft.getTargetReplicasList().stream().filter(server -> !planner.hasRoom(shard, server, DiskSpace.BALANCE_LIMIT)).toList();
+        return draft.getTargetReplicasList().stream()
+                .filter(server -> !planner.hasRoom(shard, server, DiskSpace.BALANCE_LIMIT))
+                .toList();
     }
 
     private void beginDraft(ShardInfo shard, ShardInfo draft) {
@@ -169,8 +183,9 @@ Backlog getBacklog() {
     private void addChange(ShardInfo changed) {
         List<Integer> addedServers = changed.getReplicasList()
                 .subList(snapshot.topology().getShards(changed.getId()).getReplicasCount(), changed.getReplicasCount());
-        if (changes.size() < MAX_CHANGE_COUNT && addedServers.stream()
-                .allMatch(server -> newReplicaCounts.get((int) server) < MAX_NEW_REPLICAS_PER_SERVER)) {
+        if (changes.size() < MAX_CHANGE_COUNT
+                && addedServers.stream()
+                        .allMatch(server -> newReplicaCounts.get((int) server) < MAX_NEW_REPLICAS_PER_SERVER)) {
             addedServers.forEach(server -> newReplicaCounts.addTo(server, 1));
             changes.add(changed);
         } else {

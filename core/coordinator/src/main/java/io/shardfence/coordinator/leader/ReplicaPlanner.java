@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +66,7 @@ final class ReplicaPlanner {
     private final Set<String> blockers = new LinkedHashSet<>();
     private @Nullable IntToDoubleFunction latestFullness;
     private int remainingForecastCount;
-    
+
     private boolean lackedRoom;
 
     /** A forecast costs many passes over the shards, so at most {@code maxForecastCount} replicas get fresh ones. */
@@ -102,7 +101,8 @@ final class ReplicaPlanner {
         if (source == 0) {
             return Optional.empty();
         }
-        boolean keepsSpread = !servers.lost().contains(source) && !snapshot.forcedServers().contains(source);
+        boolean keepsSpread =
+                !servers.lost().contains(source) && !snapshot.forcedServers().contains(source);
         // The forecast includes the present plan, so it is read before that is taken back.
         boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source && isFeasible(shard.getPlannedMove());
         ShardInfo unplanned =
@@ -138,7 +138,8 @@ final class ReplicaPlanner {
      * copied to a server that passes it on. A target may have room only once the shards have their new shares, unless it is one
      * of {@code fullServers}. The drafts begin from {@code earlierTargets}, because chunks have already moved for those.
      */
-    List<ShardInfo> draftMoves(List<ShardInfo> shards, Map<Integer, List<Integer>> earlierTargets, Set<Integer> fullServers) {
+    List<ShardInfo> draftMoves(
+            List<ShardInfo> shards, Map<Integer, List<Integer>> earlierTargets, Set<Integer> fullServers) {
         List<ShardInfo> drafts = new ArrayList<>();
         shards.forEach(shard -> drafts.add(resumeDraft(shard, earlierTargets.get(shard.getId()))));
         boolean hasImproved = true;
@@ -146,20 +147,23 @@ final class ReplicaPlanner {
             forecast.fitShares();
             hasImproved = false;
             // Servers above their share give first, so that none needs a replica back.
-            while (improveDrafts(shards, drafts, fullServers, true) || improveDrafts(shards, drafts, fullServers, false)) {
+            while (improveDrafts(shards, drafts, fullServers, true)
+                    || improveDrafts(shards, drafts, fullServers, false)) {
                 hasImproved = true;
             }
         }
         swapReplicas(shards, drafts, fullServers);
-List<ShardInfo> changed = new ArrayList<>();
+        List<ShardInfo> changed = new ArrayList<>();
         for (int index = 0; index < shards.size(); index++) {
             ShardInfo shard = shards.get(index);
             ShardInfo draft = drafts.get(index);
             reserveRoom(draft, shard);
-            if (draft.getReplicasCount() > shard.getReplicasCount() || draft.hasPlannedMove() != shard.hasPlannedMove()) {
+            if (draft.getReplicasCount() > shard.getReplicasCount()
+                    || draft.hasPlannedMove() != shard.hasPlannedMove()) {
                 changed.add(draft);
             } else if (!draft.hasPlannedMove() && placement.canSpread(draft.getTargetReplicasList(), candidates)) {
-                blockers.add("shard " + shard.getId() + " has replicas in one zone or on one host, and no server elsewhere has room");
+                blockers.add("shard " + shard.getId()
+                        + " has replicas in one zone or on one host, and no server elsewhere has room");
             }
         }
         return changed;
@@ -174,15 +178,21 @@ List<ShardInfo> changed = new ArrayList<>();
     }
 
     private void swapReplicas(List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers) {
-        ReplicaSwaps swaps = new ReplicaSwaps(forecast, candidates.servers(), snapshot.topology().getShardsCount(), (draft, source, destination) -> {
-            ShardInfo shard = snapshot.topology().getShards(draft.getId());
-            List<Integer> replicas = draft.getTargetReplicasList();
-            return !shard.hasPlannedMove() && !draft.hasPlannedMove() && !fullServers.contains(destination)
-                    && getSharingCost(replicas, source, destination) <= getSharingCost(replicas, source, source)
-                    && hasRoom(shard, destination, DiskSpace.BALANCE_LIMIT);
-        });
-        for (Optional<ReplicaSwaps.Swap> swap = plannedServers.isEmpty() ? swaps.findSwap(drafts) : Optional.empty(); swap.isPresent(); swap = swaps.findSwap(drafts)) {
-            for (ReplicaSwaps.Swap move : List.of(swap.orElseThrow(), swap.orElseThrow().getReverse())) {
+        ReplicaSwaps swaps = new ReplicaSwaps(
+                forecast, candidates.servers(), snapshot.topology().getShardsCount(), (draft, source, destination) -> {
+                    ShardInfo shard = snapshot.topology().getShards(draft.getId());
+                    List<Integer> replicas = draft.getTargetReplicasList();
+                    return !shard.hasPlannedMove()
+                            && !draft.hasPlannedMove()
+                            && !fullServers.contains(destination)
+                            && getSharingCost(replicas, source, destination) <= getSharingCost(replicas, source, source)
+                            && hasRoom(shard, destination, DiskSpace.BALANCE_LIMIT);
+                });
+        for (Optional<ReplicaSwaps.Swap> swap = plannedServers.isEmpty() ? swaps.findSwap(drafts) : Optional.empty();
+                swap.isPresent();
+                swap = swaps.findSwap(drafts)) {
+            for (ReplicaSwaps.Swap move :
+                    List.of(swap.orElseThrow(), swap.orElseThrow().getReverse())) {
                 int index = drafts.indexOf(move.shard());
                 drafts.set(index, recordDraft(shards.get(index), move.shard(), move.getTargets(), true));
             }
@@ -190,22 +200,31 @@ List<ShardInfo> changed = new ArrayList<>();
     }
 
     private int sumSharingCosts(List<Integer> replicas) {
-        return replicas.stream().mapToInt(server -> getSharingCost(replicas, server, server)).sum();
+        return replicas.stream()
+                .mapToInt(server -> getSharingCost(replicas, server, server))
+                .sum();
     }
 
     private ShardInfo resumeDraft(ShardInfo shard, @Nullable List<Integer> targets) {
-        return targets == null || shard.hasPlannedMove() || !servers.available().containsAll(targets) ? shard : recordDraft(shard, shard, targets, true);
+        return targets == null || shard.hasPlannedMove() || !servers.available().containsAll(targets)
+                ? shard
+                : recordDraft(shard, shard, targets, true);
     }
 
     private ShardInfo recordDraft(ShardInfo shard, ShardInfo previous, List<Integer> targets, boolean recounts) {
-        ShardInfo draft = setTargets(shard, targets).clearPlannedMove().setRebalancing(true).build();
+        ShardInfo draft = setTargets(shard, targets)
+                .clearPlannedMove()
+                .setRebalancing(true)
+                .build();
         return recounts ? recordChange(previous, draft) : recordBytes(previous, draft);
     }
 
-    private boolean improveDrafts(List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers, boolean surplusOnly) {
+    private boolean improveDrafts(
+            List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers, boolean surplusOnly) {
         boolean hasImproved = false;
         for (int index = 0; index < shards.size(); index++) {
-            Optional<ShardInfo> improved = rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, surplusOnly);
+            Optional<ShardInfo> improved =
+                    rebalanceReplicas(shards.get(index), drafts.get(index), fullServers, surplusOnly);
             drafts.set(index, improved.orElse(drafts.get(index)));
             hasImproved |= improved.isPresent();
         }
@@ -213,8 +232,10 @@ List<ShardInfo> changed = new ArrayList<>();
     }
 
     /** Improves {@code draft}, which is {@code shard} or this plan's earlier result for it, by one further move. */
-    private Optional<ShardInfo> rebalanceReplicas(ShardInfo shard, ShardInfo draft, Set<Integer> fullServers, boolean surplusOnly) {
-        if (draft.hasPlannedMove() || shard.hasPlannedMove()) { return draft.equals(shard) ? continueSpreading(shard) : Optional.empty();
+    private Optional<ShardInfo> rebalanceReplicas(
+            ShardInfo shard, ShardInfo draft, Set<Integer> fullServers, boolean surplusOnly) {
+        if (draft.hasPlannedMove() || shard.hasPlannedMove()) {
+            return draft.equals(shard) ? continueSpreading(shard) : Optional.empty();
         }
         List<Integer> replicas = draft.getTargetReplicasList();
         Optional<List<Integer>> targets = placement.rebalanceReplicas(
@@ -222,9 +243,17 @@ List<ShardInfo> changed = new ArrayList<>();
                 candidates,
                 server -> !replacedServers.contains(server)
                         && (hasRoom(shard, server, DiskSpace.BALANCE_LIMIT)
-                                || (!fullServers.contains(server) && forecast.getFullnessWith(server, shard.getId()) < space.getTransferLimit(server, DiskSpace.BALANCE_LIMIT) - FORECAST_MARGIN)),
+                                || (!fullServers.contains(server)
+                                        && forecast.getFullnessWith(server, shard.getId())
+                                                < space.getTransferLimit(server, DiskSpace.BALANCE_LIMIT)
+                                                        - FORECAST_MARGIN)),
                 surplusOnly);
-        if (targets.isEmpty() && !surplusOnly && draft.equals(shard) && remainingForecastCount > 0 && lackedRoom && placement.canSpread(replicas, candidates)) {
+        if (targets.isEmpty()
+                && !surplusOnly
+                && draft.equals(shard)
+                && remainingForecastCount > 0
+                && lackedRoom
+                && placement.canSpread(replicas, candidates)) {
             return planSpreading(shard);
         }
         return targets.map(chosen -> recordDraft(shard, draft, chosen, false));
@@ -278,7 +307,7 @@ List<ShardInfo> changed = new ArrayList<>();
     /** Without that room, the chunk moves would only put the same rows into the shards that stay badly spread. */
     private boolean haveRoomForAllSpreading(List<Integer> successors) {
         List<ShardInfo> shards = snapshot.topology().getShardsList();
-        
+
         long neededBytes = shards.stream()
                 .filter(shard -> placement.mayLackSpread(Topologies.getPlannedReplicas(shard), candidates))
                 .mapToLong(shard -> space.getReplicaBytes(shard.getId()))
@@ -329,14 +358,13 @@ List<ShardInfo> changed = new ArrayList<>();
     private List<Integer> listSuccessors(List<Integer> replicas, int source, boolean keepsSpread) {
         List<Integer> successors = new ArrayList<>(candidates.servers());
         successors.removeAll(replicas);
-        
 
         successors.removeIf(server -> keepsSpread
                 && getSharingCost(replicas, source, server) > getSharingCost(replicas, source, source)
                 && FailureDomain.findNewlyCritical(
                                 this::getNode, replicas, Topologies.substituteReplica(replicas, source, server))
                         .isPresent());
-        
+
         return successors;
     }
 
@@ -389,9 +417,7 @@ List<ShardInfo> changed = new ArrayList<>();
 
     /** In a small cluster the choice matters most, and a forecast costs least. */
     private Stream<Integer> listTrials(List<Integer> replicas, int source, List<Integer> equallySpread) {
-        int trialCount = Math.max(
-                1,
-                TRIAL_BUDGET / snapshot.topology().getShardsCount());
+        int trialCount = Math.max(1, TRIAL_BUDGET / snapshot.topology().getShardsCount());
         return Stream.concat(
                         placement.chooseReplacement(replicas, source, equallySpread).stream(), equallySpread.stream())
                 .distinct()
@@ -403,8 +429,7 @@ List<ShardInfo> changed = new ArrayList<>();
                 + getNode(source).getName();
         if (shard.hasPlannedMove()) {
             return NEEDS_CHUNK_MOVES
-                    + getNode(shard.getPlannedMove().getToNode()).getName() + " for " + replica
-                    ;
+                    + getNode(shard.getPlannedMove().getToNode()).getName() + " for " + replica;
         }
         if (!lacksSuccessor) {
             return "no live server has room for " + replica;
@@ -422,7 +447,7 @@ List<ShardInfo> changed = new ArrayList<>();
     }
 
     boolean hasRoom(ShardInfo shard, int server, double limit) {
-        
+
         boolean hasRoom = shard.getReplicasList().contains(server)
                 || space.getServerRoom(server, space.getTransferLimit(server, limit))
                         > space.getReplicaBytes(shard.getId());

@@ -1,14 +1,15 @@
 package io.shardfence.coordinator.leader;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.wire.ShardInfo;
-import java.util.List;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
 import java.util.stream.Stream;
+
 /** Measures the rows that repairs, removals and optional replica moves have yet to copy. */
 final class ReplicaProgress {
     private static final long SAMPLE_INTERVAL_MS = 500;
@@ -33,7 +34,8 @@ final class ReplicaProgress {
         if (member.getVoter() || member.getState() == ReplicaState.REPLICA_STATE_USABLE) {
             return rowBytes;
         }
-        double fraction = (double) member.getRebuild().getReceivedByteCount() / (double) Math.max(1, Math.max(rowBytes, member.getRebuild().getTotalByteCount()));
+        double fraction = (double) member.getRebuild().getReceivedByteCount()
+                / (double) Math.max(1, Math.max(rowBytes, member.getRebuild().getTotalByteCount()));
         return (long) (Math.min(1, fraction) * (double) rowBytes);
     }
 
@@ -47,12 +49,14 @@ final class ReplicaProgress {
         long addedBytes = 0;
         for (ShardInfo shard : listRunningChanges().toList()) {
             for (MemberHealth member : context.listNewMembers(shard).toList()) {
-            long key = ShardLoads.getPairKey(shard.getId(), member.getNode());
-            long reportedBytes = getCopiedBytes(member, getRowBytes(shard));
-            long previousBytes = previous.getOrDefault(key, reportedBytes);
-            addedBytes += Math.max(0, reportedBytes - previousBytes);
-            copiedBytesByReplica.put(key, member.hasRebuild() ? reportedBytes : Math.max(previousBytes, reportedBytes));
-        }}
+                long key = ShardLoads.getPairKey(shard.getId(), member.getNode());
+                long reportedBytes = getCopiedBytes(member, getRowBytes(shard));
+                long previousBytes = previous.getOrDefault(key, reportedBytes);
+                addedBytes += Math.max(0, reportedBytes - previousBytes);
+                copiedBytesByReplica.put(
+                        key, member.hasRebuild() ? reportedBytes : Math.max(previousBytes, reportedBytes));
+            }
+        }
         meter.recordProgress(addedBytes, 0);
         if (copiedBytesByReplica.isEmpty()) {
             meter.restart();
@@ -60,8 +64,11 @@ final class ReplicaProgress {
     }
 
     void describeProgress(StatusReply.Builder status) {
-        ServerStates servers = ServerStates.classifyServers(context, context.state().getTopology());
-        long remainingBytes = context.state().getTopology().getShardsList().stream().mapToLong(shard -> getRemainingBytes(shard, servers)).sum();
+        ServerStates servers =
+                ServerStates.classifyServers(context, context.state().getTopology());
+        long remainingBytes = context.state().getTopology().getShardsList().stream()
+                .mapToLong(shard -> getRemainingBytes(shard, servers))
+                .sum();
         if (remainingBytes > 0) {
             status.setReplicaForecast(meter.createForecast(remainingBytes, 0));
             RebuildText.describeFirstRebuild(context, listRunningChanges()).ifPresent(status::setReplicaWaitingFor);
@@ -74,13 +81,21 @@ final class ReplicaProgress {
                 .filter(server -> servers.needsReplacement(server) || !targets.contains(server))
                 .count();
         long rowBytes = getRowBytes(shard);
-        return unstartedCount * rowBytes + context.listNewMembers(shard)
-                .mapToLong(member -> Math.max(0, rowBytes - Math.max(getCopiedBytes(member, rowBytes), copiedBytesByReplica.get(ShardLoads.getPairKey(shard.getId(), member.getNode())))))
-                .sum();
+        return unstartedCount * rowBytes
+                + context.listNewMembers(shard)
+                        .mapToLong(member -> Math.max(
+                                0,
+                                rowBytes
+                                        - Math.max(
+                                                getCopiedBytes(member, rowBytes),
+                                                copiedBytesByReplica.get(
+                                                        ShardLoads.getPairKey(shard.getId(), member.getNode())))))
+                        .sum();
     }
 
     private Stream<ShardInfo> listRunningChanges() {
-        return context.state().getTopology().getShardsList().stream().filter(shard -> Topologies.isChangingReplicas(shard) && !shard.getChangePaused());
+        return context.state().getTopology().getShardsList().stream()
+                .filter(shard -> Topologies.isChangingReplicas(shard) && !shard.getChangePaused());
     }
 
     private long getRowBytes(ShardInfo shard) {

@@ -1,22 +1,22 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.Map;
-import io.shardfence.coordinator.state.Membership;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.util.Optional;
-import io.shardfence.protocol.wire.NodeRole;
-import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.coordinator.state.ActiveJob;
-import java.util.Set;
 import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.DiskSize;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +41,7 @@ final class ReplicaRepair {
     private final ShardLoads loads;
     private final DiskSizes diskSizes;
     private @Nullable ReplicaPlan finishedPlan;
-    
+
     /** The inputs of the latest plan, if that was discarded because the set of servers is changing. */
     private ReplicaPlan.@Nullable Inputs postponedInputs;
 
@@ -57,7 +57,7 @@ final class ReplicaRepair {
         this.context = context;
         this.loads = loads;
         diskSizes = new DiskSizes(context);
- lastStableMs = context.getNowMs();
+        lastStableMs = context.getNowMs();
     }
 
     List<DiskSize> planDiskSizes() {
@@ -67,7 +67,9 @@ final class ReplicaRepair {
     /** Returns the shards whose placement should change now. */
     List<ShardInfo> planChanges() {
         ReplicaPlan plan = advancePlan();
-        if (plan == null || plan.getChanges().isEmpty() || isWithheld(plan)) { return List.of(); }
+        if (plan == null || plan.getChanges().isEmpty() || isWithheld(plan)) {
+            return List.of();
+        }
         if (!stillFits(plan)) {
             expiryMs = context.getNowMs();
             return List.of();
@@ -85,7 +87,9 @@ final class ReplicaRepair {
     }
 
     /** Keeps chunk moves from taking the room of proposed replicas. The result releases it. */
-    Runnable reserveRoom(List<ShardInfo> changes) { return loads.reserveRoom(countAddedBytes(changes)); }
+    Runnable reserveRoom(List<ShardInfo> changes) {
+        return loads.reserveRoom(countAddedBytes(changes));
+    }
 
     /** Returns whether the latest plan found a move that is needed but cannot begin. */
     boolean isBlocked() {
@@ -99,11 +103,12 @@ final class ReplicaRepair {
 
     /** Returns whether the latest plan is of the present topology, and no further replica or leader is about to move. */
     boolean isSettled() {
-        return postponedInputs == null && finishedPlan != null && finishedPlan.getInputs().topologyVersion()
+        return postponedInputs == null
+                && finishedPlan != null
+                && finishedPlan.getInputs().topologyVersion()
                         == context.state().getTopology().getVersion()
                 && finishedPlan.getChanges().isEmpty()
-                && !finishedPlan.hasDeferredChange()
-                ;
+                && !finishedPlan.hasDeferredChange();
     }
 
     List<String> describePendingWork() {
@@ -128,18 +133,27 @@ final class ReplicaRepair {
             work.add("the sizes of the disks have changed");
         }
         describeAwaitedRepairs().forEach(work::add);
-        if (plan == null) { work.add(findUnsettledServer().filter(server -> postponedInputs != null)
-                    .map(server -> "optional moves wait until server " + server.getName() + " runs steadily or is given up")
+        if (plan == null) {
+            work.add(findUnsettledServer()
+                    .filter(server -> postponedInputs != null)
+                    .map(server ->
+                            "optional moves wait until server " + server.getName() + " runs steadily or is given up")
                     .orElse("the placement of replicas is being planned"));
             return work;
         }
         if (isWithheld(plan)) {
             work.add("optional moves of replicas or leaders wait for " + WaitReasons.HOLDS);
         } else if (changes.isEmpty() && plan.hasDeferredChange()) {
-            work.add("further replica moves wait for " + (shardCount == 0 && context.state().holds.isHeld() ? WaitReasons.HOLDS : "earlier moves of chunks or replicas"));
+            work.add("further replica moves wait for "
+                    + (shardCount == 0 && context.state().holds.isHeld()
+                            ? WaitReasons.HOLDS
+                            : "earlier moves of chunks or replicas"));
         }
-        plan.getBlockers().stream().limit(MAX_DESCRIPTION_COUNT)
-                .map(blocker -> context.state().holds.isHeld() && blocker.startsWith(ReplicaPlanner.NEEDS_CHUNK_MOVES) ? blocker + "; they wait for " + WaitReasons.HOLDS : blocker)
+        plan.getBlockers().stream()
+                .limit(MAX_DESCRIPTION_COUNT)
+                .map(blocker -> context.state().holds.isHeld() && blocker.startsWith(ReplicaPlanner.NEEDS_CHUNK_MOVES)
+                        ? blocker + "; they wait for " + WaitReasons.HOLDS
+                        : blocker)
                 .forEach(work::add);
         return work;
     }
@@ -150,16 +164,24 @@ final class ReplicaRepair {
     }
 
     private Stream<String> describeAwaitedRepairs() {
-        ServerStates servers = ServerStates.classifyServers(context, context.state().getTopology());
+        ServerStates servers =
+                ServerStates.classifyServers(context, context.state().getTopology());
         return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER).stream()
-                .filter(server -> !context.liveness().isWorking(server) && !servers.lost().contains(server) && !servers.inMaintenance().contains(server)
+                .filter(server -> !context.liveness().isWorking(server)
+                        && !servers.lost().contains(server)
+                        && !servers.inMaintenance().contains(server)
                         && !loads.getDiskSpace().getShards(server).isEmpty())
                 .limit(MAX_DESCRIPTION_COUNT)
                 .map(server -> "the repair of server " + context.liveness().getNodeName(server) + " begins in "
-                        + (context.state().getSettings().getRepairTimeoutMs() - context.liveness().getSilentMs(server) + 999) / 1000 + " s unless it returns");
+                        + (context.state().getSettings().getRepairTimeoutMs()
+                                        - context.liveness().getSilentMs(server)
+                                        + 999)
+                                / 1000
+                        + " s unless it returns");
     }
 
-    private boolean isWithheld(ReplicaPlan plan) { return context.state().holds.isHeld()
+    private boolean isWithheld(ReplicaPlan plan) {
+        return context.state().holds.isHeld()
                 && plan.isOptional()
                 && !plan.getChanges().isEmpty();
     }
@@ -171,8 +193,13 @@ final class ReplicaRepair {
     /** Starts a plan if one is due, and returns the latest finished plan if it is for the present inputs, or null. */
     private @Nullable ReplicaPlan advancePlan() {
         ReplicaPlan.Inputs inputs = collectInputs();
-        boolean isCurrent = postponedInputs == null && finishedPlan != null && finishedPlan.getInputs().equals(inputs);
-        if (context.state().holds.isHeld() || context.state().copies.hasBalancerCopy() || context.state().getMapVersion() != mapVersion || listChangingShards().anyMatch(ShardInfo::getRebalancing)) {
+        boolean isCurrent = postponedInputs == null
+                && finishedPlan != null
+                && finishedPlan.getInputs().equals(inputs);
+        if (context.state().holds.isHeld()
+                || context.state().copies.hasBalancerCopy()
+                || context.state().getMapVersion() != mapVersion
+                || listChangingShards().anyMatch(ShardInfo::getRebalancing)) {
             lastActivityMs = context.getNowMs();
         }
         mapVersion = context.state().getMapVersion();
@@ -184,27 +211,49 @@ final class ReplicaRepair {
     }
 
     private void startPlan(ReplicaPlan.Inputs inputs) {
-        PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(context, context.state().getTopology(), inputs.servers(), loads.createDiskSpace(), this::isRemovalForced);
+        PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(
+                context,
+                context.state().getTopology(),
+                inputs.servers(),
+                loads.createDiskSpace(),
+                this::isRemovalForced);
         ReplicaPlan.Backlog backlog = getValidBacklog(snapshot);
         long idleMs = context.getNowMs() - lastActivityMs;
         planning = true;
-        context.env().scheduler().computeInBackground(() -> new ReplicaPlan(snapshot, inputs, backlog, idleMs), plan -> onPlan(plan, backlog));
+        context.env()
+                .scheduler()
+                .computeInBackground(
+                        () -> new ReplicaPlan(snapshot, inputs, backlog, idleMs), plan -> onPlan(plan, backlog));
     }
 
     /** Other servers or disks call for another final placement. */
     private ReplicaPlan.Backlog getValidBacklog(PlacementSnapshot snapshot) {
         return finishedPlan != null
-                        && finishedPlan.getTopology().getNodesList().equals(snapshot.topology().getNodesList())
-                        && finishedPlan.getTopology().getDiskSizesList().equals(snapshot.topology().getDiskSizesList())
-                        && finishedPlan.getInputs().servers().lost().equals(snapshot.servers().lost())
+                        && finishedPlan
+                                .getTopology()
+                                .getNodesList()
+                                .equals(snapshot.topology().getNodesList())
+                        && finishedPlan
+                                .getTopology()
+                                .getDiskSizesList()
+                                .equals(snapshot.topology().getDiskSizesList())
+                        && finishedPlan
+                                .getInputs()
+                                .servers()
+                                .lost()
+                                .equals(snapshot.servers().lost())
                 ? finishedPlan.getBacklog()
                 : ReplicaPlan.Backlog.EMPTY;
     }
 
     private void onPlan(ReplicaPlan plan, ReplicaPlan.Backlog earlier) {
         planning = false;
-        boolean hasNewDraft = !earlier.targetsByShard().keySet().containsAll(plan.getBacklog().targetsByShard().keySet());
-        if (hasNewDraft && context.getNowMs() - lastStableMs < MAX_SETTLING_WAIT_MS && findUnsettledServer().isPresent()) {
+        boolean hasNewDraft = !earlier.targetsByShard()
+                .keySet()
+                .containsAll(plan.getBacklog().targetsByShard().keySet());
+        if (hasNewDraft
+                && context.getNowMs() - lastStableMs < MAX_SETTLING_WAIT_MS
+                && findUnsettledServer().isPresent()) {
             expiryMs = context.getNowMs() + PLAN_LIFETIME_MS;
             postponedInputs = plan.getInputs();
             loads.setWeights(null, Set.of(), Set.of());
@@ -212,7 +261,11 @@ final class ReplicaRepair {
         }
         finishedPlan = plan;
         postponedInputs = null;
-        expiryMs = plan.hasLackedRoom() || plan.hasDeferredChange() || !plan.getChanges().isEmpty() ? context.getNowMs() + PLAN_LIFETIME_MS : Long.MAX_VALUE;
+        expiryMs = plan.hasLackedRoom()
+                        || plan.hasDeferredChange()
+                        || !plan.getChanges().isEmpty()
+                ? context.getNowMs() + PLAN_LIFETIME_MS
+                : Long.MAX_VALUE;
         lastActivityMs = hasNewDraft ? context.getNowMs() : lastActivityMs;
         loads.setWeights(plan.getWeights(), plan.getBacklog().targetsByShard().keySet(), plan.getDueShards());
     }
@@ -220,23 +273,29 @@ final class ReplicaRepair {
     /** Finds a server that has just appeared, as others may be about to, or whose loss is about to be decided. */
     private Optional<NodeInfo> findUnsettledServer() {
         return context.state().getTopology().getNodesList().stream()
-                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && !ServerStates.isInMaintenance(context, node))
+                .filter(node ->
+                        node.getRole() == NodeRole.NODE_ROLE_SERVER && !ServerStates.isInMaintenance(context, node))
                 .filter(node -> context.liveness().isWorking(node.getId())
                         ? context.liveness().getAliveMs(node.getId()) < SETTLING_MS
-                        : context.liveness().getSilentMs(node.getId()) < Math.min(MAX_SETTLING_WAIT_MS, context.state().getSettings().getRepairTimeoutMs()))
+                        : context.liveness().getSilentMs(node.getId())
+                                < Math.min(
+                                        MAX_SETTLING_WAIT_MS,
+                                        context.state().getSettings().getRepairTimeoutMs()))
                 .findFirst();
     }
 
     /** A removal that version 0.3.0 began has no job, and no check of the spread. */
     private boolean isRemovalForced(NodeInfo server) {
         List<ActiveJob> jobs = context.state().jobs.listRemovals(server.getName());
-        return jobs.isEmpty() || jobs.stream().anyMatch(job -> job.getDescription().getForce());
+        return jobs.isEmpty()
+                || jobs.stream().anyMatch(job -> job.getDescription().getForce());
     }
 
     /** Chunk moves and jobs that began after the plan's snapshot may have taken the room that it counted on. */
     private boolean stillFits(ReplicaPlan plan) {
         DiskSpace space = loads.createDiskSpace();
-        return countAddedBytes(plan.getChanges()).int2LongEntrySet().stream().allMatch(added -> space.getServerRoom(added.getIntKey(), DiskSpace.HARD_LIMIT) > added.getLongValue());
+        return countAddedBytes(plan.getChanges()).int2LongEntrySet().stream()
+                .allMatch(added -> space.getServerRoom(added.getIntKey(), DiskSpace.HARD_LIMIT) > added.getLongValue());
     }
 
     private Int2LongMap countAddedBytes(List<ShardInfo> changes) {
@@ -244,14 +303,18 @@ final class ReplicaRepair {
         for (ShardInfo changed : changes) {
             ShardInfo shard = context.state().getTopology().getShards(changed.getId());
             long byteCount = loads.getDiskSpace().getReplicaBytes(shard.getId());
-            changed.getReplicasList().stream().filter(server -> !shard.getReplicasList().contains(server)).forEach(server -> bytesByServer.addTo(server, byteCount));
-            if (shard.hasPlannedMove() && shard.getPlannedMove().getToNode() != changed.getPlannedMove().getToNode()) {
+            changed.getReplicasList().stream()
+                    .filter(server -> !shard.getReplicasList().contains(server))
+                    .forEach(server -> bytesByServer.addTo(server, byteCount));
+            if (shard.hasPlannedMove()
+                    && shard.getPlannedMove().getToNode()
+                            != changed.getPlannedMove().getToNode()) {
                 // A planned replica already counts on its server.
                 bytesByServer.addTo(shard.getPlannedMove().getToNode(), -byteCount);
             }
         }
         bytesByServer.values().removeIf(byteCount -> byteCount <= 0);
-return bytesByServer;
+        return bytesByServer;
     }
 
     private ReplicaPlan.Inputs collectInputs() {
@@ -263,8 +326,6 @@ return bytesByServer;
                 .map(ShardInfo::getId)
                 .toList();
         return new ReplicaPlan.Inputs(
-                topology.getVersion(),
-                ServerStates.classifyServers(context, topology),
-                ledShards);
+                topology.getVersion(), ServerStates.classifyServers(context, topology), ledShards);
     }
 }

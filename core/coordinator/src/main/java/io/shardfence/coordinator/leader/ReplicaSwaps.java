@@ -1,16 +1,17 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.function.ToDoubleFunction;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.TreeSet;
-import io.shardfence.protocol.wire.ShardInfo;
-import java.util.Comparator;
 import io.shardfence.protocol.Topologies;
-import java.util.List;
+import io.shardfence.protocol.wire.ShardInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+
 /**
  * Finds exchanges of two replicas that let the shards' shares fill the disks more evenly, as when servers with unequal disks host
  * the same shards. An exchange keeps the replica counts and the spread, and lowers a sum that no chunk move changes, so nothing
@@ -24,9 +25,9 @@ final class ReplicaSwaps {
     private static final double IGNORED_DEVIATION = 0.021;
 
     /** An exchange copies two replicas, so it must gain this much, and this share of its server's deviation. */
-private static final double MIN_GAIN = 0.008;
+    private static final double MIN_GAIN = 0.008;
 
-private static final double MIN_GAIN_SHARE = 0.5;
+    private static final double MIN_GAIN_SHARE = 0.5;
 
     /** The forecasts of one plan, times the shard count. */
     private static final int TRIAL_BUDGET = 32_768;
@@ -65,15 +66,23 @@ private static final double MIN_GAIN_SHARE = 0.5;
         Map<Integer, Double> deviations = forecast.computeDeviations(servers);
         ToDoubleFunction<Integer> getDeviation = server -> deviations.getOrDefault(server, 0.0);
         Map<Integer, List<ShardInfo>> shardsByServer = new LinkedHashMap<>();
-        shards.forEach(shard -> shard.getTargetReplicasList().forEach(server -> shardsByServer.computeIfAbsent(server, added -> new ArrayList<>()).add(shard)));
+        shards.forEach(shard -> shard.getTargetReplicasList()
+                .forEach(server -> shardsByServer
+                        .computeIfAbsent(server, added -> new ArrayList<>())
+                        .add(shard)));
         double presentCost = sumDeviations(deviations);
         for (int server : sortServers(candidate -> -Math.abs(getDeviation.applyAsDouble(candidate)))) {
             double deviation = getDeviation.applyAsDouble(server);
             if (Math.abs(deviation) <= MAX_DEVIATION || remainingTrialCount <= 0) {
                 break;
             }
-            for (Swap swap : listSwaps(server, sortServers(other -> deviation * getDeviation.applyAsDouble(other)), shardsByServer)) {
-                if (remainingTrialCount-- > 0 && computeCost(swap) < presentCost - Math.max(MIN_GAIN, MIN_GAIN_SHARE * (Math.abs(deviation)-IGNORED_DEVIATION))) {
+            for (Swap swap : listSwaps(
+                    server, sortServers(other -> deviation * getDeviation.applyAsDouble(other)), shardsByServer)) {
+                if (remainingTrialCount-- > 0
+                        && computeCost(swap)
+                                < presentCost
+                                        - Math.max(
+                                                MIN_GAIN, MIN_GAIN_SHARE * (Math.abs(deviation) - IGNORED_DEVIATION))) {
                     return Optional.of(swap);
                 }
             }
@@ -90,7 +99,9 @@ private static final double MIN_GAIN_SHARE = 0.5;
         for (int index = 0; index < otherServers.size() && swaps.size() < MAX_TRIALS_PER_SERVER; index++) {
             int otherServer = otherServers.get(index);
             List<ShardInfo> otherShards = listMovable(shardsByServer, otherServer, server);
-            listMovable(shardsByServer, server, otherServer).forEach(shard -> otherShards.forEach(otherShard -> swaps.add(new Swap(shard, server, otherShard, otherServer))));
+            listMovable(shardsByServer, server, otherServer)
+                    .forEach(shard -> otherShards.forEach(
+                            otherShard -> swaps.add(new Swap(shard, server, otherShard, otherServer))));
         }
         return swaps;
     }
@@ -99,7 +110,8 @@ private static final double MIN_GAIN_SHARE = 0.5;
     private List<ShardInfo> listMovable(Map<Integer, List<ShardInfo>> shardsByServer, int source, int destination) {
         Map<Set<Integer>, ShardInfo> shardsByReplicas = new LinkedHashMap<>();
         shardsByServer.getOrDefault(source, List.of()).stream()
-                .filter(shard -> !shard.getTargetReplicasList().contains(destination) && filter.canMove(shard, source, destination))
+                .filter(shard -> !shard.getTargetReplicasList().contains(destination)
+                        && filter.canMove(shard, source, destination))
                 .forEach(shard -> shardsByReplicas.putIfAbsent(new TreeSet<>(shard.getTargetReplicasList()), shard));
         return List.copyOf(shardsByReplicas.values());
     }
@@ -108,11 +120,14 @@ private static final double MIN_GAIN_SHARE = 0.5;
         List<Swap> moves = List.of(swap, swap.getReverse());
         moves.forEach(move -> forecast.setReplicas(move.shard().getId(), move.getTargets()));
         double cost = sumDeviations(forecast.computeDeviations(servers));
-        moves.forEach(move -> forecast.setReplicas(move.shard().getId(), move.shard().getTargetReplicasList()));
+        moves.forEach(
+                move -> forecast.setReplicas(move.shard().getId(), move.shard().getTargetReplicasList()));
         return cost;
     }
 
     private static double sumDeviations(Map<Integer, Double> deviations) {
-        return deviations.values().stream().mapToDouble(deviation -> Math.max(0, Math.abs(deviation) - IGNORED_DEVIATION)).sum();
+        return deviations.values().stream()
+                .mapToDouble(deviation -> Math.max(0, Math.abs(deviation) - IGNORED_DEVIATION))
+                .sum();
     }
 }

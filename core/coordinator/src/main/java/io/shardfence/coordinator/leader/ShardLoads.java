@@ -1,17 +1,15 @@
 package io.shardfence.coordinator.leader;
 
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.shardfence.coordinator.monitor.NodeLiveness;
-import java.util.Set;
 import io.shardfence.coordinator.state.Copy;
-import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.OpenMove;
 import io.shardfence.protocol.wire.ShardInfo;
-import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,25 +19,25 @@ import org.jspecify.annotations.Nullable;
 final class ShardLoads {
     static final long CHUNK_COST_BYTES = 64 << 10;
 
-/** A large cluster measures its disks less often, which keeps that work near 1% of the thread. */
-private static final int MEASURED_NODES_PER_MS = 4;
+    /** A large cluster measures its disks less often, which keeps that work near 1% of the thread. */
+    private static final int MEASURED_NODES_PER_MS = 4;
 
     private final LeaderContext context;
     private final List<Projection> projections = new ArrayList<>();
 
     private final Long2LongLinkedOpenHashMap singleMoveBytesByPair = new Long2LongLinkedOpenHashMap();
     private final Int2LongLinkedOpenHashMap reservedBytesByServer = new Int2LongLinkedOpenHashMap();
-private final GrowthMonitor growth;
+    private final GrowthMonitor growth;
     private double[] weights = {};
     private boolean awaitsWeights = true;
- private Set<Integer> shardsAwaitingReplicas = Set.of();
- private long roomExpectedUntilMs = Long.MIN_VALUE;
+    private Set<Integer> shardsAwaitingReplicas = Set.of();
+    private long roomExpectedUntilMs = Long.MIN_VALUE;
     private boolean hasReplicaBacklog;
-private boolean hasUnevenServer;
-private long nextDeviationCheckMs = Long.MIN_VALUE;
-private long meanBytes;
+    private boolean hasUnevenServer;
+    private long nextDeviationCheckMs = Long.MIN_VALUE;
+    private long meanBytes;
     private @Nullable DiskSpace diskSpace;
-private long diskSpaceExpiryMs;
+    private long diskSpaceExpiryMs;
 
     private static final class Projection {
         long incomingBytes;
@@ -58,7 +56,7 @@ private long diskSpaceExpiryMs;
 
     /** Takes the weights of the final placement, or null while that is unknown. {@code movingShards} have yet to get there, and {@code dueShards} wait only for their turn. */
     void setWeights(double @Nullable [] finalWeights, Set<Integer> movingShards, Set<Integer> dueShards) {
- hasReplicaBacklog = !movingShards.isEmpty();
+        hasReplicaBacklog = !movingShards.isEmpty();
         awaitsWeights = finalWeights == null;
         weights = finalWeights == null ? weights : finalWeights;
         shardsAwaitingReplicas = dueShards;
@@ -94,11 +92,15 @@ private long diskSpaceExpiryMs;
         if (context.getNowMs() >= nextDeviationCheckMs) {
             nextDeviationCheckMs = context.getNowMs() + NodeLiveness.HEARTBEAT_INTERVAL_MS;
             hasUnevenServer = ServerDeviations.hasUnevenServer(context, shard -> getWeight(shard) * (double) meanBytes);
-        } diskSpace = context.getNowMs() < diskSpaceExpiryMs ? diskSpace : null; }
+        }
+        diskSpace = context.getNowMs() < diskSpaceExpiryMs ? diskSpace : null;
+    }
 
- boolean hasUnevenServer() { return hasUnevenServer; }
+    boolean hasUnevenServer() {
+        return hasUnevenServer;
+    }
 
-long getRecentGrowthBytes() {
+    long getRecentGrowthBytes() {
         return growth.getRecentGrowthBytes();
     }
 
@@ -108,7 +110,8 @@ long getRecentGrowthBytes() {
                 || diskSpace.getTopologyVersion()
                         != context.state().getTopology().getVersion()) {
             diskSpace = createDiskSpace();
- diskSpaceExpiryMs = context.getNowMs() + context.state().getTopology().getNodesCount() / MEASURED_NODES_PER_MS;
+            diskSpaceExpiryMs =
+                    context.getNowMs() + context.state().getTopology().getNodesCount() / MEASURED_NODES_PER_MS;
         }
         return diskSpace;
     }
@@ -140,9 +143,12 @@ long getRecentGrowthBytes() {
     }
 
     long getLoad(int shard) {
-        return getOwnedLoad(shard) - (long) ((getWeight(shard) - 1) * (double) meanBytes); }
+        return getOwnedLoad(shard) - (long) ((getWeight(shard) - 1) * (double) meanBytes);
+    }
 
-private double getWeight(int shard) { return shard < weights.length ? weights[shard] : 1; }
+    private double getWeight(int shard) {
+        return shard < weights.length ? weights[shard] : 1;
+    }
 
     long getOwnedLoad(int shard) {
         return context.reports().getReport(shard).getByteCount()

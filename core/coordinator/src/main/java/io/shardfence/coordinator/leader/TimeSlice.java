@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.protocol.env.Scheduler;
+
 /** Bounds a search for moves, because a stop that arrives meanwhile waits for its end. A later turn continues the search. */
 final class TimeSlice {
     private static final long DURATION_US = 1_000;

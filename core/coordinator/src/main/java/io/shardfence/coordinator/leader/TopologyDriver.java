@@ -57,14 +57,17 @@ final class TopologyDriver {
         }
         if (!isEmpty(update)) {
             proposed = true;
-Runnable releaseRoom = repair.reserveRoom(update.getShardsList());
+            Runnable releaseRoom = repair.reserveRoom(update.getShardsList());
             proposer.submitAction(
                     CoordinatorAction.newBuilder()
                             .setUpdateTopology(update)
                             .addAllSilentServers(update.getRemovedNodesList().stream()
                                     .filter(servers.lost()::contains)
                                     .toList()),
-                    result -> { proposed = false; releaseRoom.run(); });
+                    result -> {
+                        proposed = false;
+                        releaseRoom.run();
+                    });
         }
     }
 

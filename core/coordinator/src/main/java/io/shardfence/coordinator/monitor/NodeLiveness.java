@@ -35,8 +35,8 @@ public final class NodeLiveness {
         ServerHeartbeat heartbeat;
 
         long receivedMs;
- long aliveSinceMs;
- long silentMs;
+        long aliveSinceMs;
+        long silentMs;
         boolean disconnected;
 
         Entry(NodeInfo node) {
@@ -61,7 +61,7 @@ public final class NodeLiveness {
         Entry entry = entries.get(node);
         if (entry != null) {
             entry.aliveSinceMs = isAlive(entry) ? entry.aliveSinceMs : scheduler.getNowMs();
- entry.heartbeat = heartbeat;
+            entry.heartbeat = heartbeat;
             entry.receivedMs = scheduler.getNowMs();
             entry.silentMs = heartbeat.getStalled() ? entry.silentMs : 0;
             entry.disconnected = false;

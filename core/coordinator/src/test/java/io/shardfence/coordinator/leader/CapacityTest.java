@@ -1,8 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.List;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -15,8 +12,11 @@ import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Settings;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CapacityTest {
@@ -139,13 +139,17 @@ class CapacityTest {
 
     @Test
     void reshardsThatArriveTogetherDoNotCountOnTheSameRoom() {
-        CoordinatorCluster cluster = createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
+        CoordinatorCluster cluster =
+                createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
 
-        List<Long> requestIds = Stream.of(Commands.createReshard("first", "0%..25%", 1), Commands.createReshard("second", "25%..50%", 1))
-                .map(command -> cluster.sendRequest(cluster.findLeader(), AdminRequest.newBuilder().setCommand(command)))
+        List<Long> requestIds = Stream.of(
+                        Commands.createReshard("first", "0%..25%", 1), Commands.createReshard("second", "25%..50%", 1))
+                .map(command -> cluster.sendRequest(
+                        cluster.findLeader(), AdminRequest.newBuilder().setCommand(command)))
                 .toList();
 
-        assertThat(requestIds).map(id -> cluster.waitForReply(id).getCommand().getOutcome().getStatus())
+        assertThat(requestIds)
+                .map(id -> cluster.waitForReply(id).getCommand().getOutcome().getStatus())
                 .containsExactly(OutcomeStatus.OUTCOME_STATUS_OK, OutcomeStatus.OUTCOME_STATUS_REJECTED);
     }
 

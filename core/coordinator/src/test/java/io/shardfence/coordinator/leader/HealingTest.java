@@ -138,7 +138,10 @@ class HealingTest {
         cluster.runSuccessfully(Commands.createDrain("drain", 4));
         cluster.waitUntilCommitted("drain");
 
-        assertThat(cluster.getStatus().getPlacementWarningsList()).singleElement().asString().startsWith("rule pin keeps 4.0 times the mean");
+        assertThat(cluster.getStatus().getPlacementWarningsList())
+                .singleElement()
+                .asString()
+                .startsWith("rule pin keeps 4.0 times the mean");
     }
 
     /** Each shard's report is up to a second old, and each chunk's size is an estimate with an error of 6%. */

@@ -1,12 +1,11 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.Collections;
-import io.shardfence.coordinator.state.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.FullClusters;
 import io.shardfence.coordinator.fixture.Specs;
+import io.shardfence.coordinator.state.Membership;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
@@ -17,6 +16,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -42,7 +42,7 @@ class RandomClustersTest {
     /** The bytes that moves wrote to servers, and the least that leads from the same initial to the same final placements. */
     private long movedBytes;
 
-    private long requiredBytes; 
+    private long requiredBytes;
 
     @Test
     void everyClusterSettlesWithoutAFullDiskOrAViolatedConstraint() {
@@ -68,20 +68,24 @@ class RandomClustersTest {
 
     /** A shard was chosen as the recipient of its own chunks, on every tick. */
     @Test
-    void repairMakesRoomWithOtherShards() { runCluster(createRandom(42)); }
+    void repairMakesRoomWithOtherShards() {
+        runCluster(createRandom(42));
+    }
 
     private static Random createRandom(int seed) {
         return new Random(seed * 0x9E3779B97F4A7C15L);
     }
 
     private void runSeeds(Consumer<Random> scenario, double maxMoveRatio) {
-        List<String> failures = Collections.synchronizedList(new ArrayList<>()); IntStream.rangeClosed(1,SEED_COUNT).parallel().forEach(seed -> {
+        List<String> failures = Collections.synchronizedList(new ArrayList<>());
+        IntStream.rangeClosed(1, SEED_COUNT).parallel().forEach(seed -> {
             try {
-                 scenario.accept(createRandom(seed));
+                scenario.accept(createRandom(seed));
             } catch (AssertionError e) {
                 failures.add("seed " + seed + ": " + e.getMessage());
             }
-        }); assertThat(failures).isEmpty();
+        });
+        assertThat(failures).isEmpty();
         assertThat((double) movedBytes / (double) requiredBytes).isBetween(1.0, maxMoveRatio);
     }
 
@@ -118,9 +122,13 @@ class RandomClustersTest {
         CoordinatorCluster cluster = FullClusters.createCluster(serverCount, shardCount, 1, 0.6);
         cluster.shards.rebuildDurationMs = random.nextLong(5_000);
         List<Runnable> events = List.of(
-                () -> cluster.shards.diskBytesByServer.replaceAll((server, byteCount) -> (long) (random.nextDouble(1.15, 3.45) * (double) byteCount)),
-                () -> cluster.shards.bytesByChunk.replaceAll((chunk, byteCount) -> byteCount * (chunk < 2 * FullClusters.CHUNKS_PER_SHARD ? 3 : 2) / 2),
-                () -> cluster.runSuccessfully(Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)))),
+                () -> cluster.shards.diskBytesByServer.replaceAll(
+                        (server, byteCount) -> (long) (random.nextDouble(1.15, 3.45) * (double) byteCount)),
+                () -> cluster.shards.bytesByChunk.replaceAll(
+                        (chunk, byteCount) -> byteCount * (chunk < 2 * FullClusters.CHUNKS_PER_SHARD ? 3 : 2) / 2),
+                () -> cluster.runSuccessfully(Commands.createNodeChange(
+                        "add",
+                        ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)))),
                 () -> cluster.shards.deadServers.add(FIRST_SERVER + random.nextInt(serverCount)));
         for (Runnable event : events) {
             event.run();
@@ -130,11 +138,26 @@ class RandomClustersTest {
     }
 
     private static void assertEquallyFull(CoordinatorCluster cluster) {
-        List<Integer> servers = new ArrayList<>(Membership.getMembers(cluster.getView().getTopology(), NodeRole.NODE_ROLE_SERVER));
+        List<Integer> servers =
+                new ArrayList<>(Membership.getMembers(cluster.getView().getTopology(), NodeRole.NODE_ROLE_SERVER));
         servers.removeAll(cluster.shards.deadServers);
-        double meanFullness = servers.stream().mapToDouble(cluster.shards::getStoredBytes).sum() / servers.stream().mapToDouble(cluster.shards.diskBytesByServer::get).sum();
-        double maxDeviation = servers.stream().mapToDouble(server -> Math.abs(cluster.shards.getStoredBytes(server) / meanFullness / cluster.shards.diskBytesByServer.get(server) - 1)).max().orElseThrow();
-        assertThat(maxDeviation).as("the largest deviation among %d servers with %d shards at %.2f", servers.size(), cluster.getView().getTopology().getShardsCount(), meanFullness).isLessThanOrEqualTo(0.05);
+        double meanFullness =
+                servers.stream().mapToDouble(cluster.shards::getStoredBytes).sum()
+                        / servers.stream()
+                                .mapToDouble(cluster.shards.diskBytesByServer::get)
+                                .sum();
+        double maxDeviation = servers.stream()
+                .mapToDouble(server -> Math.abs(cluster.shards.getStoredBytes(server)
+                                / meanFullness
+                                / cluster.shards.diskBytesByServer.get(server)
+                        - 1))
+                .max()
+                .orElseThrow();
+        assertThat(maxDeviation)
+                .as(
+                        "the largest deviation among %d servers with %d shards at %.2f",
+                        servers.size(), cluster.getView().getTopology().getShardsCount(), meanFullness)
+                .isLessThanOrEqualTo(0.05);
     }
 
     private synchronized void countMovedBytes(CoordinatorCluster cluster, Sample before) {
@@ -236,10 +259,10 @@ class RandomClustersTest {
             version = latestVersion;
             assertThat(changedMs).as("the time of the latest change").isLessThan(deadlineMs);
             // A dead server writes nothing, although the fake counts its shards' rows on it.
-cluster.shards.diskBytesByServer.forEach(
-                    (server, diskBytes) -> assertThat(cluster.shards.deadServers.contains(server) ? 0 : cluster.shards.getStoredBytes(server))
-                            .as("the bytes on server %d", server)
-                            .isLessThan(diskBytes));
+            cluster.shards.diskBytesByServer.forEach((server, diskBytes) -> assertThat(
+                            cluster.shards.deadServers.contains(server) ? 0 : cluster.shards.getStoredBytes(server))
+                    .as("the bytes on server %d", server)
+                    .isLessThan(diskBytes));
         }
         countMovedBytes(cluster, before);
         StatusReply status = cluster.getStatus();

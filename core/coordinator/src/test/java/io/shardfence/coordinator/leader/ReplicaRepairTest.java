@@ -80,9 +80,9 @@ class ReplicaRepairTest {
         cluster.shards.deadServers.add(FIRST_SERVER);
         cluster.scheduler.runFor(LONG_OUTAGE_MS);
         cluster.stepDown();
-cluster.scheduler.runFor(200);
+        cluster.scheduler.runFor(200);
 
- assertThat(cluster.getView().getMapVersion()).isZero();
+        assertThat(cluster.getView().getMapVersion()).isZero();
         assertThat(cluster.getStatus().getPendingReplicaWorkList())
                 .hasSize(3)
                 .allMatch(text ->

@@ -1,17 +1,18 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.Severity;
-import io.shardfence.coordinator.fixture.FullClusters;
-import io.shardfence.protocol.wire.Forecast;
-import io.shardfence.protocol.wire.StatusReply;
-import io.shardfence.coordinator.fixture.CoordinatorCluster;
-import org.junit.jupiter.api.Test;
-import io.shardfence.protocol.wire.ChangeNodeCommand;
-import io.shardfence.protocol.wire.JobState;
-import io.shardfence.fakes.Commands;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.FullClusters;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.Forecast;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.Severity;
+import io.shardfence.protocol.wire.StatusReply;
+import org.junit.jupiter.api.Test;
+
 class ReplicaStatusTest {
     private static final long REBUILD_DURATION_MS = 60_000;
 
@@ -25,7 +26,8 @@ class ReplicaStatusTest {
         StatusReply status = cluster.getStatus();
 
         assertThat(status.getBalanced()).isFalse();
-        assertThat(status.getPendingReplicaWorkList()).anyMatch(text -> text.matches("the repair of server node-4 begins in [34] s unless it returns"));
+        assertThat(status.getPendingReplicaWorkList())
+                .anyMatch(text -> text.matches("the repair of server node-4 begins in [34] s unless it returns"));
     }
 
     @Test
@@ -45,10 +47,12 @@ class ReplicaStatusTest {
     @Test
     void removalOfAHealthyServerIsNeverAProblem() {
         cluster.shards.rebuildDurationMs = 5_000;
-        cluster.runSuccessfully(Commands.createNodeChange("remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
 
         for (int step = 0; step < 100; step++) {
-            assertThat(cluster.getStatus().getProblemsList()).noneMatch(problem -> problem.getSeverity() == Severity.SEVERITY_DEGRADED);
+            assertThat(cluster.getStatus().getProblemsList())
+                    .noneMatch(problem -> problem.getSeverity() == Severity.SEVERITY_DEGRADED);
             cluster.scheduler.runFor(100);
         }
 

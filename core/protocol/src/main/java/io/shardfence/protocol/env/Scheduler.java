@@ -2,6 +2,7 @@ package io.shardfence.protocol.env;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+
 /** Time and deferred work for logic that runs on one thread. Every task runs on that thread. */
 public interface Scheduler {
     /** Returns a monotonic time with an arbitrary origin. Any thread may call it. */

@@ -56,8 +56,12 @@ public final class ClusterMetrics {
                     "acknowledged",
                     String.valueOf(hold.getAcknowledged()));
         }
-        addForecast(metrics, "repair", status.getReplicaForecast(), status.hasReplicaForecast() && !status.getReplicaForecast().hasFinishTimeUs());
-addForecast(metrics, "balancer", status.getBalancerForecast(), status.hasBalancerWaitingFor());
+        addForecast(
+                metrics,
+                "repair",
+                status.getReplicaForecast(),
+                status.hasReplicaForecast() && !status.getReplicaForecast().hasFinishTimeUs());
+        addForecast(metrics, "balancer", status.getBalancerForecast(), status.hasBalancerWaitingFor());
         for (Job job : status.getActiveJobsList()) {
             addForecast(metrics, "job", job.getForecast(), job.hasWaitingFor(), "job_id", job.getId());
             metrics.addGauge(
