@@ -75,7 +75,9 @@ final class Balancer {
         long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
 
         fillSlots(queued, maxQueuedLoad, minFreeCount);
-        while (opener.getFreeSlotCount() >= minFreeCount && queued.getMaxLoad() >= maxQueuedLoad) {
+        while (opener.getFreeSlotCount() >= minFreeCount
+                && queued.getMaxLoad() >= maxQueuedLoad
+                && slice.hasTimeLeft()) {
             maxQueuedLoad *= SERVER_QUEUE_GROWTH_FACTOR;
             fillSlots(queued, maxQueuedLoad, minFreeCount);
         }
