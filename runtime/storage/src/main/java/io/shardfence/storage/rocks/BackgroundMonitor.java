@@ -233,7 +233,8 @@ final class BackgroundMonitor {
     }
 
     private void applyRate() {
-        long reclaimingRate = reclaimingCount.get() > 0 && !database.moves.isActive() ? RECLAIMING_BYTES_PER_SECOND : 0;
+        boolean reclaiming = reclaimingCount.get() > 0 || unlinks.isBlockedByCompaction();
+        long reclaimingRate = reclaiming && !database.moves.isActive() ? RECLAIMING_BYTES_PER_SECOND : 0;
         database.rateLimiter.setBytesPerSecond(Math.max(baseBytesPerSecond, reclaimingRate));
     }
 

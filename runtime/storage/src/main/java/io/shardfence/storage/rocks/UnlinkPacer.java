@@ -10,11 +10,13 @@ import org.rocksdb.RocksDBException;
  * the log's fsync, so they stay while moves run and the disk has room. Only the monitor thread updates it.
  */
 final class UnlinkPacer {
+    private static final String OBSOLETE_BYTES_PROPERTY = "rocksdb.obsolete-sst-files-size";
     private static final long MIN_BYTES_PER_SECOND = 64 << 20;
     private static final long MIN_MOVING_BYTES_PER_SECOND = 16 << 20;
     /** A compaction of garbage reads several times what it writes. */
     private static final long RECLAIMING_BYTES_PER_SECOND = 256 << 20;
 
+    private static final int MIN_BLOCKED_FILE_COUNT = 10;
     private static final int BACKLOG_DEADLINE_S = 5;
     private static final int MOVING_BACKLOG_DEADLINE_S = 20;
 
@@ -31,6 +33,7 @@ final class UnlinkPacer {
     private long lastRetainedBytes = Long.MAX_VALUE;
     private int remainingTrashSampleCount;
     private long bytesPerSecond;
+    private long unpurgedBytes;
     /** Stays until the moves end, so that a long run of them frees space steadily instead of in bursts. */
     private boolean limitReached;
 
@@ -55,7 +58,8 @@ final class UnlinkPacer {
      * lists the directory, but only after files have left the database.
      */
     long sampleObsoleteBytes(long liveBytes) throws RocksDBException {
-        long deferredBytes = database.rocks.getLongProperty("rocksdb.obsolete-sst-files-size");
+        long deferredBytes = database.rocks.getLongProperty(OBSOLETE_BYTES_PROPERTY);
+        purgeOverlookedFiles(deferredBytes);
         if (liveBytes + deferredBytes < lastRetainedBytes) {
             remainingTrashSampleCount = TRASH_SAMPLE_COUNT;
         }
@@ -93,6 +97,20 @@ final class UnlinkPacer {
         long neededRate = Math.max(MIN_BYTES_PER_SECOND, obsoleteBytes / BACKLOG_DEADLINE_S);
         // The rate stays until the backlog is gone.
         return obsoleteBytes < MIN_BYTES_PER_SECOND ? neededRate : Math.max(neededRate, previousRate);
+    }
+
+    /** RocksDB keeps an obsolete file until every compaction that is older than the file has ended. */
+    boolean isBlockedByCompaction() {
+        return unpurgedBytes >= MIN_BLOCKED_FILE_COUNT * database.sizes.getTableFileBytes();
+    }
+
+    /** If a point read or an estimate is the last user of an obsolete file, RocksDB keeps it until the next flush. */
+    private void purgeOverlookedFiles(long byteCount) throws RocksDBException {
+        if (!deferring && byteCount > 0 && byteCount != unpurgedBytes) {
+            setDeferring(true);
+            setDeferring(false);
+        }
+        unpurgedBytes = database.rocks.getLongProperty(OBSOLETE_BYTES_PROPERTY) == byteCount ? byteCount : 0;
     }
 
     private void setDeferring(boolean defers) throws RocksDBException {

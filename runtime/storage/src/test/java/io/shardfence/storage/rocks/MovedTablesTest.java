@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.protocol.env.KeyRange;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Range;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 
 /** What moves cost a store in files and in rewritten bytes. */
 class MovedTablesTest {
@@ -53,6 +57,25 @@ class MovedTablesTest {
             assertThat(driver.getBackgroundByteCount()).isLessThan(writtenBytes + 10_000);
             assertThat(driver.listTableFiles()).containsAll(ownedFiles);
             assertThat(driver.countRows(copy)).isZero();
+        }
+    }
+
+    @Test
+    void filesThatAReadHeldDuringTheirDeletionAreUnlinkedWithoutAnotherFlush() {
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::open);
+                Slice start = new Slice(StoreDriver.createKey(COPY, 100));
+                Slice end = new Slice(StoreDriver.createKey(COPY, 200))) {
+            List<Range> ranges = Collections.nCopies(10_000, new Range(start, end));
+            for (int round = 0; round < 6; round++) {
+                KeyRange copy = ingestFiles(driver, 1);
+                driver.deleteRange(copy);
+                driver.store.commit();
+                driver.pollUntil(() -> {
+                    // A long estimate holds the list of live files.
+                    driver.store.getDatabase().rocks.getApproximateSizes(ranges, SizeApproximationFlag.INCLUDE_FILES);
+                    return driver.sumTableBytes() < 100_000;
+                });
+            }
         }
     }
 
