@@ -21,6 +21,12 @@ final class PeerWindow {
     /** Bursts leave the queue empty in between, so a round's mean is limited too: to this multiple of what its least may be. */
     private static final double MAX_MEAN_DELAY_FACTOR = 2;
 
+    /** A delay may have other causes. The bytes that the link recently carried in this share of the target stay in flight. */
+    private static final double HARMLESS_SHARE = 0.5;
+
+    /** Timers are this late at both ends together even if processors are free. */
+    private static final long NORMAL_SCHEDULING_DELAY_US = 3_000;
+
     /** A longer queue adds no throughput. */
     private static final long MAX_TARGET_DELAY_US = 25_000;
 
@@ -30,6 +36,10 @@ final class PeerWindow {
     long inFlightBytes;
 
     private final RecentMinimum recentDelaysUs = new RecentMinimum();
+    
+    /** The inverse of the best recent throughput. */
+    private final RecentMinimum recentUsPerMib = new RecentMinimum();
+
     private long baseDelayUs;
     private long targetDelayUs = MAX_TARGET_DELAY_US;
     private double windowBytes = 16 * MIN_PIECE_BYTES;
@@ -74,7 +84,7 @@ final class PeerWindow {
         long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
         recordRoundTrip(delayUs, nowUs);
         targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs);
-        long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * schedulingDelayUs;
+        long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * Math.max(0, schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
         if (slowStart
                 && round.filledWindow
                 && inFlightBytes >= windowBytes / 4
@@ -85,8 +95,9 @@ final class PeerWindow {
             return;
         }
         round.addSample(delayUs, piece.getHoldTimeUs());
+ round.byteCount += piece.getData().size();
         if (round.sampleCount >= MIN_ROUND_SAMPLE_COUNT && nowUs - round.startUs >= MIN_ROUND_US) {
-            resizeWindow(allowedDelayUs);
+            resizeWindow(allowedDelayUs, nowUs);
             round = new Round(nowUs);
         }
     }
@@ -99,10 +110,11 @@ final class PeerWindow {
      * Moves the window halfway to the size at which the same throughput would see {@code allowedDelayUs}. It grows only while
      * it is the limit, or it would admit a burst later.
      */
-    private void resizeWindow(long allowedDelayUs) {
+    private void resizeWindow(long allowedDelayUs, long nowUs) {
         double meanDelayUs = (double) round.totalDelayUs / round.sampleCount;
-        double factor =
-                Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR));
+        long usPerMib = recentUsPerMib.addValue(((nowUs - round.startUs) << 20) / Math.max(1, round.byteCount), nowUs / 1000);
+        double harmlessBytes = HARMLESS_SHARE * targetDelayUs * (1 << 20) / usPerMib;
+        double factor = Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR) + harmlessBytes / windowBytes);
         slowStart &= factor >= 1;
         if (round.minHoldUs > MIN_TIMEOUT_MS * 1000) {
             factor = 0;
@@ -116,6 +128,7 @@ final class PeerWindow {
     private static final class Round {
         final long startUs;
         int sampleCount;
+ long byteCount;
         long minDelayUs = Long.MAX_VALUE;
         long totalDelayUs;
         long minHoldUs = Long.MAX_VALUE;

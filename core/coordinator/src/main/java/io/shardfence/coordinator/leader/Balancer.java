@@ -16,7 +16,9 @@ final class Balancer {
     /** The load of open moves up to which every server is filled first. The limit then grows while slots are free. */
     private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;
 
-    private static final int SERVER_QUEUE_GROWTH_FACTOR = 4;
+    /** Within one limit the lightest recipient goes first, which is the slowest. So a large factor gives it the most slots. */
+ private static final double SERVER_QUEUE_GROWTH_FACTOR = 1.5;
+
 
     private static final int MAX_RUN_COUNT = 65_536;
     /** Small moves between one pair of shards share their directives, reports and log entries. Eight bursts fill the
@@ -78,7 +80,7 @@ final class Balancer {
         while (opener.getFreeSlotCount() >= minFreeCount
                 && queued.getMaxLoad() >= maxQueuedLoad
                 && slice.hasTimeLeft()) {
-            maxQueuedLoad *= SERVER_QUEUE_GROWTH_FACTOR;
+            maxQueuedLoad = (long) (maxQueuedLoad * SERVER_QUEUE_GROWTH_FACTOR);
             fillSlots(queued, maxQueuedLoad, minFreeCount);
         }
     }
