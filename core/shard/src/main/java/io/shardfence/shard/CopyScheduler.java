@@ -42,6 +42,7 @@ final class CopyScheduler {
     private final DeferredTask sendTask;
     private long windowBytes = 4 * MIN_WINDOW_BYTES;
     private long inFlightBytes;
+ private int followerExportCount;
     private boolean awaitsGrant;
     private long sentByteCount;
     private long lastCoordinatorContactMs;
@@ -94,6 +95,17 @@ final class CopyScheduler {
             tableRecipients.remove(Integer.valueOf(recipient));
             sendTask.request();
         };
+    }
+
+    /** Returns false if the server holds as many exports for other leaders as it may hold for itself. */
+    boolean reserveFollowerExport() {
+        boolean hasRoom = followerExportCount < maxTableCount;
+        followerExportCount += hasRoom ? 1 : 0;
+        return hasRoom;
+    }
+
+    void releaseFollowerExport() {
+        followerExportCount--;
     }
 
     /** Returns the task that releases the reservation. */

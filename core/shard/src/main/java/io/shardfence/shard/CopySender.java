@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.TokenBucket;
@@ -41,7 +42,8 @@ final class CopySender {
     private final ShardState state;
     private final Copy copy;
     private final CopySource source;
-    private final Runnable onReportChange;
+    private final ExportDelegator delegator;
+private final Runnable onReportChange;
     private final CopyRequests requests;
     private final TokenBucket throttle;
     private final WriteCredit writeCredit;
@@ -83,7 +85,8 @@ final class CopySender {
         PREPARE_SENT
     }
 
-    CopySender(ServerContext server, ShardState state, Copy copy, Runnable onReportChange) {
+    CopySender(ServerContext server, ShardState state, Copy copy, ExportDelegator delegator, Runnable onReportChange) {
+ this.delegator = delegator;
         this.server = server;
         this.throttle = new TokenBucket(server.env().scheduler(), MAX_THROTTLE_CREDIT_US);
         this.state = state;
@@ -195,7 +198,10 @@ final class CopySender {
             // An accepted batch implies all earlier ones.
             answered.forEach(this::onAcceptance);
         } else {
-            resumeAt(reply, sent.isProbe());
+            if (sent.request().getExporterNode() != 0) {
+ delegator.onFileRefused(sent.request().getExporterNode());
+ }
+ resumeAt(reply, sent.isProbe());
         }
         advanceCopy();
     }
@@ -331,33 +337,43 @@ final class CopySender {
             sendRequest(CopyRequest.newBuilder(), true, () -> {});
             return;
         }
-        CopyScheduler scheduler = server.copyScheduler();
-        boolean needsTable = source.needsTable(cursor);
-        int maxBytes = getMaxBatchBytes(needsTable);
+        if (source.needsTable(cursor)) {
+            buildTable();
+            return;
+        }
+        int maxBytes = getMaxBatchBytes(false);
         long expectedBytes = cursor.getScanComplete() ? source.estimateChangeBytes(cursor) : copy.getByteCount();
-        Runnable release = needsTable
-                ? scheduler.reserveTable(getRecipient())
-                : scheduler.reserveWindow(
-                        cursor.getAwaitsConfirmation()
-                                ? 0
-                                : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
+        Runnable release = server.copyScheduler().reserveWindow(cursor.getAwaitsConfirmation() ? 0 : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
+        source.buildBatch(cursor, maxBytes, beginBuild(0, release));
+    }
+
+    private void buildTable() {
+        Runnable releaseTable = server.copyScheduler().reserveTable(getRecipient());
+        ExportDelegator.Export export = delegator.openExport();
+        Consumer<@Nullable CopyBatch> onBatch = beginBuild(export.isDelegated() ? export.node : 0, () -> {
+            export.close();
+            releaseTable.run();
+        });
+        export.buildBatch(copy, source, cursor, getMaxBatchBytes(true), onBatch);
+    }
+
+    /** Returns the callback that sends the batch. {@code exporterNode} is 0 unless a follower builds it. */
+    private Consumer<@Nullable CopyBatch> beginBuild(int exporterNode, Runnable release) {
         buildRelease = release;
         long changeCount = copy.getChangeCount();
-        source.buildBatch(cursor, maxBytes, batch -> {
+        return batch -> {
             buildRelease = null;
-
             if (batch == null) {
                 release.run();
-
-                retryTimeMs = server.getNowMs() + DISK_FULL_BACKOFF_MS;
-                return;
+                retryTimeMs = server.getNowMs() + (exporterNode == 0 ? DISK_FULL_BACKOFF_MS : 0);
+            } else {
+                cursor = batch.getTo();
+                source.recordSent(cursor);
+                boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
+                sendRequest(CopyRequest.newBuilder().setBatch(batch).setExporterNode(exporterNode), complete, release);
             }
-            cursor = batch.getTo();
-            source.recordSent(cursor);
-            boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
-            sendRequest(CopyRequest.newBuilder().setBatch(batch), complete, release);
             advanceCopy();
-        });
+        };
     }
 
     /** A throttled copy sends at most half a second's worth at once. */

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class CopySenders {
     private final ServerContext server;
     private final ShardState state;
-    private final Runnable onReportChange;
+    private final ExportDelegator delegator;
+private final Runnable onReportChange;
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
     private boolean hasDelayedWrites;
 
-    CopySenders(ServerContext server, ShardState state, Runnable onReportChange) {
+    CopySenders(ServerContext server, ShardState state, ExportDelegator delegator, Runnable onReportChange) {
+ this.delegator = delegator;
         this.server = server;
         this.state = state;
         this.onReportChange = onReportChange;
@@ -55,7 +57,7 @@ final class CopySenders {
         }
         for (Copy copy : state.getCopies().getAll()) {
             if (needsSender(copy) && !senders.containsKey(copy.getId())) {
-                senders.put(copy.getId(), new CopySender(server, state, copy, onReportChange));
+                senders.put(copy.getId(), new CopySender(server, state, copy, delegator, onReportChange));
             }
         }
         advanceAll();
@@ -74,7 +76,7 @@ final class CopySenders {
         senders.clear();
     }
 
-    private static boolean needsSender(@Nullable Copy copy) {
+    static boolean needsSender(@Nullable Copy copy) {
         return copy != null && copy.isOutgoing() && copy.getState() != CopyState.COPY_STATE_APPLIED;
     }
 }

@@ -157,9 +157,11 @@ public final class ServerNode implements Endpoint {
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
-            case TABLE_REQUEST -> onTableRequest(peer, message.getTableRequest());
-            case TABLE_REPLY -> onTableReply(peer, message.getTableReply());
-            case STAGING_REPORT -> onStagingReport(peer, message.getStagingReport());
+            case TABLE_REQUEST -> deliverToShard(message.getTableRequest().getShard(), shard -> shard.onTableRequest(peer, message.getTableRequest()));
+case TABLE_REPLY -> deliverToShard(message.getTableReply().getShard(), shard -> shard.onTableReply(peer, message.getTableReply()));
+case STAGING_REPORT -> deliverToShard(message.getStagingReport().getShard(), shard -> shard.onStagingReport(peer, message.getStagingReport()));
+case EXPORT_REQUEST -> deliverToShard(message.getExportRequest().getShard(), shard -> shard.onExportRequest(peer, message.getExportRequest()));
+case EXPORT_REPLY -> deliverToShard(message.getExportReply().getShard(), shard -> shard.onExportReply(message.getExportReply()));
             case SCRUB -> onScrubMessage(peer, message.getScrub());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {
@@ -238,24 +240,10 @@ public final class ServerNode implements Endpoint {
         }
     }
 
-    private void onTableRequest(int peer, TableRequest request) {
-        ShardReplica shard = shards.find(request.getShard());
+    private void deliverToShard(int shardId, Consumer<ShardReplica> handler) {
+        ShardReplica shard = shards.find(shardId);
         if (shard != null) {
-            shard.onTableRequest(peer, request);
-        }
-    }
-
-    private void onTableReply(int peer, TableReply reply) {
-        ShardReplica shard = shards.find(reply.getShard());
-        if (shard != null) {
-            shard.onTableReply(peer, reply);
-        }
-    }
-
-    private void onStagingReport(int peer, StagingReport report) {
-        ShardReplica shard = shards.find(report.getShard());
-        if (shard != null) {
-            shard.onStagingReport(peer, report);
+            handler.accept(shard);
         }
     }
 

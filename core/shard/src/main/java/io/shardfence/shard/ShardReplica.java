@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.ExportRequest;
+import io.shardfence.protocol.wire.ExportReply;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -47,7 +49,9 @@ final class ShardReplica implements StateMachine {
     private final ReplicaTables tables;
     private final IncomingCopies incomingCopies;
     private final CopyReceiver receiver;
-    private final CopySenders senders;
+    private final ExportDelegator delegator;
+ private final FollowerExports followerExports;
+ private final CopySenders senders;
     private final Reporter reporter;
     private final ChunkMeasurer measurer;
     private final ScrubReader scrubReader;
@@ -65,7 +69,9 @@ final class ShardReplica implements StateMachine {
         directiveActions = new DirectiveActions(state);
         writeActions = new WriteActions(state);
         proposals = new Proposals(replica);
-        senders = new CopySenders(server, state, this::requestReport);
+        delegator = new ExportDelegator(server, replica);
+ followerExports = new FollowerExports(server, state);
+ senders = new CopySenders(server, state, delegator,  this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
         cuts = new BackupCuts(server, state, replica, proposals, operations, snapshots);
@@ -134,7 +140,8 @@ final class ShardReplica implements StateMachine {
         } else if (replica.isLeader() && entry.getCopy().hasPrepare()) {
             reporter.requestReport();
         }
-        recordLoopTime(entry, startUs);
+        followerExports.startExports(index);
+ recordLoopTime(entry, startUs);
     }
 
     /** Catching up is not charged, because it must keep pace with users' writes. */
@@ -219,6 +226,16 @@ final class ShardReplica implements StateMachine {
         }
     }
 
+    void onExportRequest(int peer, ExportRequest request) {
+        if (!damaged) {
+            followerExports.onRequest(peer, request, replica.getAppliedIndex());
+        }
+    }
+
+    void onExportReply(ExportReply reply) {
+        delegator.onReply(reply);
+    }
+
     void onTableRequest(int peer, TableRequest request) {
         tables.onRequest(peer, request);
     }
@@ -274,7 +291,9 @@ final class ShardReplica implements StateMachine {
         cuts.releaseIdle(nowMs);
         incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
-        if (replica.isLeader()) {
+ followerExports.deleteExpired(nowMs);
+ if (replica.isLeader()) {
+ delegator.onTick();
             senders.advanceAll();
             retryDelayedWrites();
             reporter.onTick(nowMs);
@@ -327,6 +346,7 @@ final class ShardReplica implements StateMachine {
         operations.abortStoreReads();
         queries.abortStoreReads();
         snapshots.closeAll();
+ followerExports.deleteAll();
         cuts.closeCuts();
         scrubReader.cancelStep();
         measurer.cancelMeasurement();

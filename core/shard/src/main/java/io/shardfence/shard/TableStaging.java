@@ -25,10 +25,10 @@ final class TableStaging {
     private final Map<Integer, TableState> peerStates = new TreeMap<>();
 
     TableStaging(
-            ServerContext server, ReplicaTables tables, long appliedIndex, int donorNode, CopyRequest copyRequest) {
+            ServerContext server, ReplicaTables tables, long appliedIndex, int senderNode, CopyRequest copyRequest) {
         this.server = server;
         this.tables = tables;
-        this.donorNode = donorNode;
+        donorNode = copyRequest.getExporterNode() != 0 ? copyRequest.getExporterNode() : senderNode;
         request = TableRequest.newBuilder()
                 .setShard(copyRequest.getRecipient())
                 .setCopyId(copyRequest.getCopyId())

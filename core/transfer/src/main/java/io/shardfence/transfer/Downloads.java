@@ -149,8 +149,7 @@ final class Downloads {
                 state.window.onPiece(
                         piece,
                         context.pacer().getBudgetUs(),
-                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(),
-                        nowUs);
+                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(), nowUs, context.getScheduler().getWallTimeUs());
             }
             download.onPiece(peer, piece);
             requestTask.request();

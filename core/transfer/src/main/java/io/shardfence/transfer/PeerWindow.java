@@ -6,7 +6,7 @@ import io.shardfence.protocol.wire.TablePiece;
 
 /**
  * The bytes that may be in flight from one peer. Pieces share the link's queue with users' messages, whatever the
- * connection, so the window keeps that queue's delay at the latency budget. The delay is a piece's round trip, less the
+ * connection, so the window keeps that queue's delay within the latency budget. The delay is a piece's round trip, less the
  * shortest recent one.
  */
 final class PeerWindow {
@@ -27,6 +27,12 @@ final class PeerWindow {
     /** Timers are this late at both ends together even if processors are free. */
     private static final long NORMAL_SCHEDULING_DELAY_US = 3_000;
 
+    /** Bounds the harm of a wrong estimate, in multiples of the target. */
+    private static final int MAX_CROSS_TRAFFIC_FACTOR = 8;
+
+    /** A write waits in the queues of the links to its leader and to a follower. */
+    private static final int LINKS_PER_WRITE = 2;
+
     /** A longer queue adds no throughput. */
     private static final long MAX_TARGET_DELAY_US = 25_000;
 
@@ -40,7 +46,8 @@ final class PeerWindow {
     /** The inverse of the best recent throughput. */
     private final RecentMinimum recentUsPerMib = new RecentMinimum();
 
-    private long baseDelayUs;
+    private final CrossTrafficEstimator crossTraffic = new CrossTrafficEstimator();
+ private long baseDelayUs;
     private long targetDelayUs = MAX_TARGET_DELAY_US;
     private double windowBytes = 16 * MIN_PIECE_BYTES;
     private double smoothedRoundTripUs;
@@ -55,7 +62,7 @@ final class PeerWindow {
     }
 
     boolean hasRoom() {
-        return inFlightBytes + getPieceBytes() / 2.0 <= windowBytes;
+        return inFlightBytes + getPieceBytes() / 2.0 <= windowBytes * crossTraffic.getGain(baseDelayUs);
     }
 
     /** Requests are spread over the round trip, or on a long link a whole window would enter the queue at once. */
@@ -79,12 +86,15 @@ final class PeerWindow {
     }
 
     /** {@code schedulingDelayUs} is what the threads at both ends wait for a processor, which no smaller window would shorten. */
-    void onPiece(TablePiece piece, long budgetUs, long schedulingDelayUs, long nowUs) {
+    void onPiece(TablePiece piece, long budgetUs, long schedulingDelayUs, long nowUs, long wallTimeUs) {
         long sendTimeUs = piece.getRequest().getSendTimeUs();
         long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
         recordRoundTrip(delayUs, nowUs);
-        targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs);
-        long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * Math.max(0, schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
+        targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs / LINKS_PER_WRITE);
+        crossTraffic.recordDelay(delayUs, isNearlyFull(), wallTimeUs);
+        long crossTrafficDelayUs = Math.min(crossTraffic.getAddedDelayUs(baseDelayUs), MAX_CROSS_TRAFFIC_FACTOR * targetDelayUs);
+        long processorDelayUs = 2 * (schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
+        long allowedDelayUs = baseDelayUs + targetDelayUs + Math.max(crossTrafficDelayUs, processorDelayUs);
         if (slowStart
                 && round.filledWindow
                 && inFlightBytes >= windowBytes / 4
@@ -103,7 +113,7 @@ final class PeerWindow {
     }
 
     private boolean isNearlyFull() {
-        return inFlightBytes + getPieceBytes() > 0.8 * windowBytes;
+        return inFlightBytes + getPieceBytes() > 0.8 * windowBytes * crossTraffic.getGain(baseDelayUs);
     }
 
     /**

@@ -132,7 +132,7 @@ public final class ScriptedShard {
         return state.getCopies().findById(copyId);
     }
 
-    CopySource createSource(long copyId) {
+    public CopySource createSource(long copyId) {
         return new CopySource(state, getCopy(copyId), new byte[0], Long.MAX_VALUE);
     }
 
