@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.transfer.BatchWindow;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.transfer.Direction;
@@ -25,10 +26,7 @@ final class CopyScheduler {
     /** Of the table files that may be in progress, one slow recipient leaves this many to the others. */
     private static final int SPARE_TABLE_COUNT = 2;
 
-    private static final int MIN_WINDOW_BYTES = 16 << 10;
-    private static final int MAX_WINDOW_BYTES = 1 << 20;
-    /** A batch that takes longer shows a link too slow for the window, on which requests would soon time out. */
-    private static final long MAX_BATCH_DURATION_MS = 400;
+    
 
     private final Scheduler scheduler;
     private final Pacer pacer;
@@ -40,7 +38,7 @@ final class CopyScheduler {
     private final List<Integer> tableRecipients = new ArrayList<>();
 
     private final DeferredTask sendTask;
-    private long windowBytes = 4 * MIN_WINDOW_BYTES;
+    private final BatchWindow window = new BatchWindow();
     private long inFlightBytes;
  private int followerExportCount;
     private boolean awaitsGrant;
@@ -66,7 +64,7 @@ final class CopyScheduler {
 
     /** Returns the size of a batch of rows that leaves room for another in the window. */
     int getMaxBatchBytes() {
-        return (int) (windowBytes / 2);
+        return window.getByteCount() / 2;
     }
 
     void onCoordinatorContact() {
@@ -123,10 +121,10 @@ final class CopyScheduler {
         pacer.charge(Direction.OUTBOUND, messageBytes);
     }
 
-    /** Adapts the window to a batch of rows that was answered, or timed out, after {@code durationMs}. */
-    void onBatchEnded(int messageBytes, long durationMs) {
-        long change = durationMs > MAX_BATCH_DURATION_MS ? -messageBytes / 2 : messageBytes;
-        windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, windowBytes + change));
+    /** The budget applies neither to a scan, which {@link EventLoopShare} limits, nor to a batch for which users wait. */
+    void onBatchEnded(int messageBytes, long durationMs, boolean obeysBudget) {
+        long budgetUs = obeysBudget ? pacer.getBudgetUs() : Pacer.UNLIMITED_BUDGET_US;
+        window.recordBatch(messageBytes, durationMs, budgetUs, !rowQueue.isEmpty(), scheduler.getNowMs());
     }
 
     void sendBatches() {
@@ -147,7 +145,7 @@ final class CopyScheduler {
     }
 
     private boolean canSendRows() {
-        return !rowQueue.isEmpty() && inFlightBytes < windowBytes;
+        return !rowQueue.isEmpty() && inFlightBytes < window.getByteCount();
     }
 
     private void sendRows() {

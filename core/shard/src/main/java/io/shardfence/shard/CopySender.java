@@ -388,7 +388,7 @@ private final Runnable onReportChange;
         if (bytesPerSecond > 0) {
             maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, bytesPerSecond / 2));
         }
-        return needsTable ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
+        return needsTable  ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
     }
 
     /** The batches in progress must fit into the reserve of a full disk. */

@@ -21,8 +21,7 @@ final class PeerWindow {
     /** Bursts leave the queue empty in between, so a round's mean is limited too: to this multiple of what its least may be. */
     private static final double MAX_MEAN_DELAY_FACTOR = 2;
 
-    /** A delay may have other causes. The bytes that the link recently carried in this share of the target stay in flight. */
-    private static final double HARMLESS_SHARE = 0.5;
+    
 
     /** Timers are this late at both ends together even if processors are free. */
     private static final long NORMAL_SCHEDULING_DELAY_US = 3_000;
@@ -58,7 +57,7 @@ final class PeerWindow {
     /** A piece's own transmission is part of its delay, so on a long link the window has many. */
     int getPieceBytes() {
         double pieceCount = Math.max(MIN_PIECES_PER_WINDOW, (double) baseDelayUs / targetDelayUs);
-        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, windowBytes / pieceCount));
+        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, windowBytes * crossTraffic.getGain(baseDelayUs) / pieceCount));
     }
 
     boolean hasRoom() {
@@ -92,9 +91,10 @@ final class PeerWindow {
         recordRoundTrip(delayUs, nowUs);
         targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs / LINKS_PER_WRITE);
         crossTraffic.recordDelay(delayUs, isNearlyFull(), wallTimeUs);
-        long crossTrafficDelayUs = Math.min(crossTraffic.getAddedDelayUs(baseDelayUs), MAX_CROSS_TRAFFIC_FACTOR * targetDelayUs);
+        // The estimate is a mean, of which a round's least delay has about two thirds.
+ long crossTrafficDelayUs = Math.min(crossTraffic.getAddedDelayUs(baseDelayUs) * 2 / 3, MAX_CROSS_TRAFFIC_FACTOR * targetDelayUs);
         long processorDelayUs = 2 * (schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
-        long allowedDelayUs = baseDelayUs + targetDelayUs + Math.max(crossTrafficDelayUs, processorDelayUs);
+        long allowedDelayUs = baseDelayUs + Math.max(targetDelayUs, targetDelayUs / 2 + Math.max(crossTrafficDelayUs, processorDelayUs));
         if (slowStart
                 && round.filledWindow
                 && inFlightBytes >= windowBytes / 4
@@ -123,9 +123,11 @@ final class PeerWindow {
     private void resizeWindow(long allowedDelayUs, long nowUs) {
         double meanDelayUs = (double) round.totalDelayUs / round.sampleCount;
         long usPerMib = recentUsPerMib.addValue(((nowUs - round.startUs) << 20) / Math.max(1, round.byteCount), nowUs / 1000);
-        double harmlessBytes = HARMLESS_SHARE * targetDelayUs * (1 << 20) / usPerMib;
-        double factor = Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR) + harmlessBytes / windowBytes);
+        // Whatever causes a delay, it is not the bytes that the link recently carried within the target.
+ double harmlessBytes = (double) targetDelayUs * (1 << 20) / usPerMib;
+        double factor = Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR) );
         slowStart &= factor >= 1;
+ factor = Math.max(factor, harmlessBytes / windowBytes);
         if (round.minHoldUs > MIN_TIMEOUT_MS * 1000) {
             factor = 0;
         } else if (!round.filledWindow || round.minHoldUs > allowedDelayUs) {

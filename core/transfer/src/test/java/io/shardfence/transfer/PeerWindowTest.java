@@ -12,7 +12,7 @@ class PeerWindowTest {
         int initialPieceBytes = new PeerWindow().getPieceBytes();
 
         assertThat(receiveLatePieces(0).getPieceBytes()).isLessThan(initialPieceBytes);
-        assertThat(receiveLatePieces(15_000).getPieceBytes()).isGreaterThanOrEqualTo(initialPieceBytes);
+        assertThat(receiveLatePieces(17_000).getPieceBytes()).isGreaterThanOrEqualTo(initialPieceBytes);
     }
 
     private static PeerWindow receiveLatePieces(long schedulingDelayUs) {
