@@ -139,7 +139,10 @@ final class Download {
             sendWatches();
         }
         selectSource();
-        if (nowMs - lastProgressMs >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
+ if (fetch.waitReason == Fetch.WaitReason.NETWORK) {
+ leaveBusySource();
+ }
+ if (nowMs - lastProgressMs >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
             downloads.remove(id);
             fetch.reportUnavailable();
             return;
@@ -169,6 +172,19 @@ final class Download {
         }
     }
 
+    /** A pair of machines can be much slower than either, so a file that queues behind others tries a shorter queue. */
+    private void leaveBusySource() {
+        int otherCount = downloads.countWaitingDownloads(getSource()) - 1;
+        if (otherCount <= 0 || buffer.getByteCount() > 0 || sources.nodes.size() == 1) {
+            return;
+        }
+        if (sources.advance(source -> isUsable(source) && downloads.countWaitingDownloads(source) < otherCount)) {
+            context.hitProbe(TransferProbe.FETCH_LEFT_BUSY_SOURCE);
+            clearBuffer();
+        }
+        sendWatches(true);
+    }
+
     void clearBuffer() {
         buffer.clear();
         buffer = new PieceBuffer(downloads.getWindow(getSource()));
@@ -193,11 +209,14 @@ final class Download {
         lastTurnProgressMs = lastProgressMs;
     }
 
-    /** The other sources are asked only when the current one stalls, because each costs a connection. */
+    /** The other sources are asked only when the current one stalls or is busy, because each costs a connection. */
     private void sendWatches() {
+        sendWatches(downloads.isSuspected(getSource()) || context.getNowMs() - lastProgressMs >= GRACE_MS);
+    }
+
+    private void sendWatches(boolean asksAllSources) {
         lastWatchMs = context.getNowMs();
-        boolean isStalled = downloads.isSuspected(getSource()) || lastWatchMs - lastProgressMs >= GRACE_MS;
-        for (int source : isStalled ? sources.nodes : List.of(getSource())) {
+        for (int source : asksAllSources ? sources.nodes : List.of(getSource())) {
             downloads.expectReply(source);
             TableWatch.Builder watch = TableWatch.newBuilder()
                     .setTableId(id)

@@ -81,6 +81,13 @@ final class Downloads {
         return getPeer(peer).window;
     }
 
+    /** Returns how many downloads compete for the window of {@code source}. */
+    int countWaitingDownloads(int source) {
+        return (int) downloads.values().stream()
+                .filter(download -> download.getSource() == source && download.hasPieceToRequest())
+                .count();
+    }
+
     int getMaxPieceBytes() {
         return (int) Math.min(
                 context.files().getMaxPieceBytes(),
@@ -149,7 +156,7 @@ final class Downloads {
                 state.window.onPiece(
                         piece,
                         context.pacer().getBudgetUs(),
-                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(), nowUs, context.getScheduler().getWallTimeUs());
+                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(), nowUs);
             }
             download.onPiece(peer, piece);
             requestTask.request();

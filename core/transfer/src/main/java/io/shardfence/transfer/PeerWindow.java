@@ -26,8 +26,7 @@ final class PeerWindow {
     /** Timers are this late at both ends together even if processors are free. */
     private static final long NORMAL_SCHEDULING_DELAY_US = 3_000;
 
-    /** Bounds the harm of a wrong estimate, in multiples of the target. */
-    private static final int MAX_CROSS_TRAFFIC_FACTOR = 8;
+    
 
     /** A write waits in the queues of the links to its leader and to a follower. */
     private static final int LINKS_PER_WRITE = 2;
@@ -45,7 +44,7 @@ final class PeerWindow {
     /** The inverse of the best recent throughput. */
     private final RecentMinimum recentUsPerMib = new RecentMinimum();
 
-    private final CrossTrafficEstimator crossTraffic = new CrossTrafficEstimator();
+    
  private long baseDelayUs;
     private long targetDelayUs = MAX_TARGET_DELAY_US;
     private double windowBytes = 16 * MIN_PIECE_BYTES;
@@ -57,11 +56,11 @@ final class PeerWindow {
     /** A piece's own transmission is part of its delay, so on a long link the window has many. */
     int getPieceBytes() {
         double pieceCount = Math.max(MIN_PIECES_PER_WINDOW, (double) baseDelayUs / targetDelayUs);
-        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, windowBytes * crossTraffic.getGain(baseDelayUs) / pieceCount));
+        return (int) Math.min(Limits.MAX_PIECE_BYTES, Math.max(MIN_PIECE_BYTES, windowBytes / pieceCount));
     }
 
     boolean hasRoom() {
-        return inFlightBytes + getPieceBytes() / 2.0 <= windowBytes * crossTraffic.getGain(baseDelayUs);
+        return inFlightBytes + getPieceBytes() / 2.0 <= windowBytes;
     }
 
     /** Requests are spread over the round trip, or on a long link a whole window would enter the queue at once. */
@@ -85,16 +84,12 @@ final class PeerWindow {
     }
 
     /** {@code schedulingDelayUs} is what the threads at both ends wait for a processor, which no smaller window would shorten. */
-    void onPiece(TablePiece piece, long budgetUs, long schedulingDelayUs, long nowUs, long wallTimeUs) {
+    void onPiece(TablePiece piece, long budgetUs, long schedulingDelayUs, long nowUs) {
         long sendTimeUs = piece.getRequest().getSendTimeUs();
         long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
         recordRoundTrip(delayUs, nowUs);
         targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs / LINKS_PER_WRITE);
-        crossTraffic.recordDelay(delayUs, isNearlyFull(), wallTimeUs);
-        // The estimate is a mean, of which a round's least delay has about two thirds.
- long crossTrafficDelayUs = Math.min(crossTraffic.getAddedDelayUs(baseDelayUs) * 2 / 3, MAX_CROSS_TRAFFIC_FACTOR * targetDelayUs);
-        long processorDelayUs = 2 * (schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
-        long allowedDelayUs = baseDelayUs + Math.max(targetDelayUs, targetDelayUs / 2 + Math.max(crossTrafficDelayUs, processorDelayUs));
+        long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * Math.max(0, schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
         if (slowStart
                 && round.filledWindow
                 && inFlightBytes >= windowBytes / 4
@@ -113,7 +108,7 @@ final class PeerWindow {
     }
 
     private boolean isNearlyFull() {
-        return inFlightBytes + getPieceBytes() > 0.8 * windowBytes * crossTraffic.getGain(baseDelayUs);
+        return inFlightBytes + getPieceBytes() > 0.8 * windowBytes;
     }
 
     /**

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Moves table files between nodes. A node serves every file that it holds or is still receiving, so replicas that each
- * name their predecessor as the first source form a pipelined chain, and no link carries a file twice.
+ * name their predecessor as the first source form a pipelined chain, and no link carries a file twice while the chain keeps up.
  *
  * <p>The logic thread calls the public methods. All else runs on the transfer thread.
  */

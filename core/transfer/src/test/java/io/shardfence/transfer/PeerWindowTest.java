@@ -22,7 +22,7 @@ class PeerWindowTest {
             TablePiece piece = TablePiece.newBuilder()
                     .setRequest(PieceRequest.newBuilder().setSendTimeUs(sendTimeUs))
                     .build();
-            window.onPiece(piece, 5_000, schedulingDelayUs, sendTimeUs + 30_000, sendTimeUs + 30_000);
+            window.onPiece(piece, 5_000, schedulingDelayUs, sendTimeUs + 30_000);
         }
         return window;
     }

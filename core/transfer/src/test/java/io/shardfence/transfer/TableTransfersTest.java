@@ -1,5 +1,6 @@
 package io.shardfence.transfer;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -262,6 +263,18 @@ class TableTransfersTest {
         cluster.scheduler.runFor(4_000);
 
         assertThat(result.fetch.getReceivedByteCount() - startByteCount).isGreaterThan(4 * LINK_RATE * 8 / 10);
+    }
+
+    @Test
+    void filesThatQueueForASlowRelayComeFromTheDonor() {
+        List<TableFile> tables = Stream.generate(() -> donor.files.addExport(cluster.createBytes(FILE_BYTES)))
+                .limit(4)
+                .toList();
+        tables.forEach(file -> first.fetch(file, donor).await());
+        cluster.network.setProfile(first.id, second.id, LinkProfile.LAN.withBytesPerSecond(LINK_RATE / 10));
+        List<Result> results = tables.stream().map(file -> second.fetch(file, first, donor)).toList();
+        assertThat(results).allMatch(result -> result.await() == Outcome.FETCHED);
+        assertThat(first.getSentByteCount()).isLessThan(2L * FILE_BYTES);
     }
 
     @Test
