@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 import io.shardfence.transfer.BatchWindow;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
@@ -13,7 +15,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 
 /**
- * Decides which of a server's outgoing copies sends next. The oldest goes first, so that a few finish at a time. The
+ * Decides which of a server's outgoing copies sends next. Of one recipient the oldest goes first, so that a few finish at a time. The
  * pacer sets the rate; the limits here bound memory, temporary files and the wait of a frozen chunk's last batch.
  */
 final class CopyScheduler {
@@ -131,17 +133,29 @@ final class CopyScheduler {
         if (!hasCoordinatorContact()) {
             return;
         }
-        CopySender candidate = tableQueue.isEmpty() ? null : tableQueue.first();
-        for (; candidate != null && tableRecipients.size() < maxTableCount; candidate = tableQueue.higher(candidate)) {
-            if (Collections.frequency(tableRecipients, candidate.getRecipient()) < maxTableCount - SPARE_TABLE_COUNT) {
-                tableQueue.remove(candidate);
-                candidate.takeTurn();
-            }
+        for (CopySender next; (next = findNextTableSender()) != null; ) {
+            tableQueue.remove(next);
+            next.takeTurn();
         }
         if (!awaitsGrant && canSendRows()) {
             awaitsGrant = true;
             pacer.acquire(Direction.OUTBOUND, 0, this::sendRows);
         }
+    }
+
+    /** The recipient with the fewest files in progress goes first, or slow ones would come to hold them all. */
+    private @Nullable CopySender findNextTableSender() {
+        CopySender next = null;
+        int minTableCount = tableRecipients.size() < maxTableCount ? maxTableCount - SPARE_TABLE_COUNT : 0;
+        for (Iterator<CopySender> senders = tableQueue.iterator(); minTableCount > 0 && senders.hasNext(); ) {
+            CopySender sender = senders.next();
+            int tableCount = Collections.frequency(tableRecipients, sender.getRecipient());
+            if (tableCount < minTableCount) {
+                next = sender;
+                minTableCount = tableCount;
+            }
+        }
+        return next;
     }
 
     private boolean canSendRows() {

@@ -28,8 +28,8 @@ final class PeerWindow {
 
     
 
-    /** A write waits in the queues of the links to its leader and to a follower. */
-    private static final int LINKS_PER_WRITE = 2;
+    /** Of the budget. A write passes several links, but a smaller share loses more throughput than latency. */
+ private static final double BUDGET_SHARE = 0.7;
 
     /** A longer queue adds no throughput. */
     private static final long MAX_TARGET_DELAY_US = 25_000;
@@ -88,7 +88,7 @@ final class PeerWindow {
         long sendTimeUs = piece.getRequest().getSendTimeUs();
         long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
         recordRoundTrip(delayUs, nowUs);
-        targetDelayUs = Math.min(MAX_TARGET_DELAY_US, budgetUs / LINKS_PER_WRITE);
+        targetDelayUs = Math.min(MAX_TARGET_DELAY_US, (long) (BUDGET_SHARE * (double) budgetUs));
         long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * Math.max(0, schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
         if (slowStart
                 && round.filledWindow

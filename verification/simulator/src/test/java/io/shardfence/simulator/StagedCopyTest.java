@@ -169,17 +169,19 @@ class StagedCopyTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void corruptFileAtAnySourceOfTheChainCostsNoSnapshot(int sourceIndex) {
-        SimulatedNode source =
-                sourceIndex == 0 ? cluster.findShardLeader(0).orElseThrow() : recipients.get(sourceIndex - 1);
-        FakeTableFiles files = getTableFiles(source);
+        // Any replica of the donor may export.
+        List<Integer> sourceIds = sourceIndex == 0
+                ? cluster.getTopology().getShards(0).getReplicasList()
+                : List.of(cluster.getTopology().getShards(1).getReplicas(sourceIndex - 1));
+        List<FakeTableFiles> sources = sourceIds.stream().map(id -> getTableFiles(cluster.getNode(id))).toList();
         beginSlowReshard();
-        Set<Long> knownIds = new HashSet<>(files.listIds());
-
+        Set<Long> knownIds = new HashSet<>();
+        sources.forEach(files -> knownIds.addAll(files.listIds()));
         // Each new file is damaged at once, and so before its verification.
         simulation.waitUntil("a replica has fetched a corrupt file", () -> {
-            files.listIds().stream()
+            sources.forEach(files -> files.listIds().stream()
                     .filter(knownIds::add)
-                    .forEach(id -> files.damageFile(id, FakeTableFiles.Damage.CORRUPT));
+                    .forEach(id -> files.damageFile(id, FakeTableFiles.Damage.CORRUPT)));
             return countHits(TransferProbe.FETCHED_FILE_CORRUPT) > 0;
         });
 
