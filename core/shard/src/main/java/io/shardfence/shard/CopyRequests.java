@@ -112,9 +112,13 @@ final class CopyRequests {
     private void recordDuration(Sent sent) {
         if (!isTableScan(sent.request())) {
             server.copyScheduler()
-                    .onBatchEnded(sent.request().getSerializedSize(), server.getNowMs() - sent.sendTimeMs(), sent.request().getBatch().getFrom().getScanComplete() && !sent.request().getUrgent());
-}
-}
+                    .onBatchEnded(
+                            sent.request().getSerializedSize(),
+                            server.getNowMs() - sent.sendTimeMs(),
+                            sent.request().getBatch().getFrom().getScanComplete()
+                                    && !sent.request().getUrgent());
+        }
+    }
 
     private Sent takeOldest() {
         Sent sent = inFlight.remove();

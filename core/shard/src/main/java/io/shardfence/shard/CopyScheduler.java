@@ -1,18 +1,18 @@
 package io.shardfence.shard;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
-import io.shardfence.transfer.BatchWindow;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.transfer.BatchWindow;
 import io.shardfence.transfer.Direction;
 import io.shardfence.transfer.Pacer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a server's outgoing copies sends next. Of one recipient the oldest goes first, so that a few finish at a time. The
@@ -28,8 +28,6 @@ final class CopyScheduler {
     /** Of the table files that may be in progress, one slow recipient leaves this many to the others. */
     private static final int SPARE_TABLE_COUNT = 2;
 
-    
-
     private final Scheduler scheduler;
     private final Pacer pacer;
     private final int maxTableCount;
@@ -42,7 +40,7 @@ final class CopyScheduler {
     private final DeferredTask sendTask;
     private final BatchWindow window = new BatchWindow();
     private long inFlightBytes;
- private int followerExportCount;
+    private int followerExportCount;
     private boolean awaitsGrant;
     private long sentByteCount;
     private long lastCoordinatorContactMs;

@@ -1,6 +1,5 @@
 package io.shardfence.shard;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.TokenBucket;
@@ -19,6 +18,7 @@ import io.shardfence.shard.state.RecentChanges;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one copy from the donor's leader. It remembers nothing that the recipient's cursor cannot restore. */
@@ -43,7 +43,7 @@ final class CopySender {
     private final Copy copy;
     private final CopySource source;
     private final ExportDelegator delegator;
-private final Runnable onReportChange;
+    private final Runnable onReportChange;
     private final CopyRequests requests;
     private final TokenBucket throttle;
     private final WriteCredit writeCredit;
@@ -86,7 +86,7 @@ private final Runnable onReportChange;
     }
 
     CopySender(ServerContext server, ShardState state, Copy copy, ExportDelegator delegator, Runnable onReportChange) {
- this.delegator = delegator;
+        this.delegator = delegator;
         this.server = server;
         this.throttle = new TokenBucket(server.env().scheduler(), MAX_THROTTLE_CREDIT_US);
         this.state = state;
@@ -199,9 +199,9 @@ private final Runnable onReportChange;
             answered.forEach(this::onAcceptance);
         } else {
             if (sent.request().getExporterNode() != 0) {
- delegator.onFileRefused(sent.request().getExporterNode());
- }
- resumeAt(reply, sent.isProbe());
+                delegator.onFileRefused(sent.request().getExporterNode());
+            }
+            resumeAt(reply, sent.isProbe());
         }
         advanceCopy();
     }
@@ -343,7 +343,11 @@ private final Runnable onReportChange;
         }
         int maxBytes = getMaxBatchBytes(false);
         long expectedBytes = cursor.getScanComplete() ? source.estimateChangeBytes(cursor) : copy.getByteCount();
-        Runnable release = server.copyScheduler().reserveWindow(cursor.getAwaitsConfirmation() ? 0 : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
+        Runnable release = server.copyScheduler()
+                .reserveWindow(
+                        cursor.getAwaitsConfirmation()
+                                ? 0
+                                : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
         source.buildBatch(cursor, maxBytes, beginBuild(0, release));
     }
 
@@ -388,7 +392,7 @@ private final Runnable onReportChange;
         if (bytesPerSecond > 0) {
             maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, bytesPerSecond / 2));
         }
-        return needsTable  ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
+        return needsTable ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
     }
 
     /** The batches in progress must fit into the reserve of a full disk. */

@@ -13,12 +13,12 @@ final class CopySenders {
     private final ServerContext server;
     private final ShardState state;
     private final ExportDelegator delegator;
-private final Runnable onReportChange;
+    private final Runnable onReportChange;
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
     private boolean hasDelayedWrites;
 
     CopySenders(ServerContext server, ShardState state, ExportDelegator delegator, Runnable onReportChange) {
- this.delegator = delegator;
+        this.delegator = delegator;
         this.server = server;
         this.state = state;
         this.onReportChange = onReportChange;

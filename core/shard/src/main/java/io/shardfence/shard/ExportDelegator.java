@@ -22,8 +22,8 @@ final class ExportDelegator {
     private static final long POLL_INTERVAL_MS = 200;
     private static final long REPLY_TIMEOUT_MS = 1_000;
 
-/** A follower whose disk hangs goes on replying. */
-private static final long BUILD_TIMEOUT_MS = 10_000;
+    /** A follower whose disk hangs goes on replying. */
+    private static final long BUILD_TIMEOUT_MS = 10_000;
 
     private final ServerContext server;
     private final Replica replica;
@@ -54,7 +54,8 @@ private static final long BUILD_TIMEOUT_MS = 10_000;
     void onReply(ExportReply reply) {
         Export export = delegatedExports.get(reply.getExportId());
         if (export != null) {
-            export.replyDeadlineMs = Math.min(export.startTimeMs + BUILD_TIMEOUT_MS, server.getNowMs() + REPLY_TIMEOUT_MS);
+            export.replyDeadlineMs =
+                    Math.min(export.startTimeMs + BUILD_TIMEOUT_MS, server.getNowMs() + REPLY_TIMEOUT_MS);
             if (reply.hasBatch()) {
                 export.endDelegatedBuild(reply.getBatch());
             } else if (reply.getRefused()) {
@@ -73,7 +74,7 @@ private static final long BUILD_TIMEOUT_MS = 10_000;
         delegatedExports.values().forEach(Export::sendRequest);
         for (Export export : List.copyOf(delegatedExports.values())) {
             if (export.onDelegatedBatch != null && nowMs >= export.replyDeadlineMs) {
- selector.avoidNode(export.node, ExporterSelector.RETRY_INTERVAL_MS);
+                selector.avoidNode(export.node, ExporterSelector.RETRY_INTERVAL_MS);
                 export.endDelegatedBuild(null);
             }
         }

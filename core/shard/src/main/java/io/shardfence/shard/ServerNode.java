@@ -29,9 +29,6 @@ import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardQuery;
-import io.shardfence.protocol.wire.StagingReport;
-import io.shardfence.protocol.wire.TableReply;
-import io.shardfence.protocol.wire.TableRequest;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
@@ -157,11 +154,24 @@ public final class ServerNode implements Endpoint {
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
-            case TABLE_REQUEST -> deliverToShard(message.getTableRequest().getShard(), shard -> shard.onTableRequest(peer, message.getTableRequest()));
-case TABLE_REPLY -> deliverToShard(message.getTableReply().getShard(), shard -> shard.onTableReply(peer, message.getTableReply()));
-case STAGING_REPORT -> deliverToShard(message.getStagingReport().getShard(), shard -> shard.onStagingReport(peer, message.getStagingReport()));
-case EXPORT_REQUEST -> deliverToShard(message.getExportRequest().getShard(), shard -> shard.onExportRequest(peer, message.getExportRequest()));
-case EXPORT_REPLY -> deliverToShard(message.getExportReply().getShard(), shard -> shard.onExportReply(message.getExportReply()));
+            case TABLE_REQUEST ->
+                deliverToShard(
+                        message.getTableRequest().getShard(),
+                        shard -> shard.onTableRequest(peer, message.getTableRequest()));
+            case TABLE_REPLY ->
+                deliverToShard(
+                        message.getTableReply().getShard(), shard -> shard.onTableReply(peer, message.getTableReply()));
+            case STAGING_REPORT ->
+                deliverToShard(
+                        message.getStagingReport().getShard(),
+                        shard -> shard.onStagingReport(peer, message.getStagingReport()));
+            case EXPORT_REQUEST ->
+                deliverToShard(
+                        message.getExportRequest().getShard(),
+                        shard -> shard.onExportRequest(peer, message.getExportRequest()));
+            case EXPORT_REPLY ->
+                deliverToShard(
+                        message.getExportReply().getShard(), shard -> shard.onExportReply(message.getExportReply()));
             case SCRUB -> onScrubMessage(peer, message.getScrub());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {

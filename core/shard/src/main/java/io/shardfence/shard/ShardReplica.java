@@ -1,7 +1,5 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.wire.ExportRequest;
-import io.shardfence.protocol.wire.ExportReply;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -11,6 +9,8 @@ import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ExportReply;
+import io.shardfence.protocol.wire.ExportRequest;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardEntry;
@@ -50,8 +50,8 @@ final class ShardReplica implements StateMachine {
     private final IncomingCopies incomingCopies;
     private final CopyReceiver receiver;
     private final ExportDelegator delegator;
- private final FollowerExports followerExports;
- private final CopySenders senders;
+    private final FollowerExports followerExports;
+    private final CopySenders senders;
     private final Reporter reporter;
     private final ChunkMeasurer measurer;
     private final ScrubReader scrubReader;
@@ -70,8 +70,8 @@ final class ShardReplica implements StateMachine {
         writeActions = new WriteActions(state);
         proposals = new Proposals(replica);
         delegator = new ExportDelegator(server, replica);
- followerExports = new FollowerExports(server, state);
- senders = new CopySenders(server, state, delegator,  this::requestReport);
+        followerExports = new FollowerExports(server, state);
+        senders = new CopySenders(server, state, delegator, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
         cuts = new BackupCuts(server, state, replica, proposals, operations, snapshots);
@@ -141,7 +141,7 @@ final class ShardReplica implements StateMachine {
             reporter.requestReport();
         }
         followerExports.startExports(index);
- recordLoopTime(entry, startUs);
+        recordLoopTime(entry, startUs);
     }
 
     /** Catching up is not charged, because it must keep pace with users' writes. */
@@ -291,9 +291,9 @@ final class ShardReplica implements StateMachine {
         cuts.releaseIdle(nowMs);
         incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
- followerExports.deleteExpired(nowMs);
- if (replica.isLeader()) {
- delegator.onTick();
+        followerExports.deleteExpired(nowMs);
+        if (replica.isLeader()) {
+            delegator.onTick();
             senders.advanceAll();
             retryDelayedWrites();
             reporter.onTick(nowMs);
@@ -346,7 +346,7 @@ final class ShardReplica implements StateMachine {
         operations.abortStoreReads();
         queries.abortStoreReads();
         snapshots.closeAll();
- followerExports.deleteAll();
+        followerExports.deleteAll();
         cuts.closeCuts();
         scrubReader.cancelStep();
         measurer.cancelMeasurement();

@@ -90,7 +90,12 @@ class CopySenderTest {
 
     private CopySender startSender(MovePhase phase) {
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, phase));
-        CopySender sender = new CopySender(server.context, donor.state, donor.getCopy(1), new ExportDelegator(server.context, new ScriptedReplica()), () -> {});
+        CopySender sender = new CopySender(
+                server.context,
+                donor.state,
+                donor.getCopy(1),
+                new ExportDelegator(server.context, new ScriptedReplica()),
+                () -> {});
         server.scheduler.repeat(10, sender::advanceCopy);
         return sender;
     }

@@ -46,10 +46,12 @@ class FollowerExportsTest {
         donor.writeRows(12, "early");
         startExport();
         long changeCount = donor.getCopy(1).getChangeCount();
-donor.writeRows(15, "late");
+        donor.writeRows(15, "late");
         follower.onRequest(1, takeRequest(), 0);
         deliverReply();
-        assertThat(batches.get(0).getTo().getChangeCount()).isEqualTo(changeCount).isLessThan(donor.getCopy(1).getChangeCount());
+        assertThat(batches.get(0).getTo().getChangeCount())
+                .isEqualTo(changeCount)
+                .isLessThan(donor.getCopy(1).getChangeCount());
     }
 
     @Test

@@ -139,10 +139,10 @@ final class Download {
             sendWatches();
         }
         selectSource();
- if (fetch.waitReason == Fetch.WaitReason.NETWORK) {
- leaveBusySource();
- }
- if (nowMs - lastProgressMs >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
+        if (fetch.waitReason == Fetch.WaitReason.NETWORK) {
+            leaveBusySource();
+        }
+        if (nowMs - lastProgressMs >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
             downloads.remove(id);
             fetch.reportUnavailable();
             return;

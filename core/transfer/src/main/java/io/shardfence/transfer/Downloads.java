@@ -156,7 +156,8 @@ final class Downloads {
                 state.window.onPiece(
                         piece,
                         context.pacer().getBudgetUs(),
-                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(), nowUs);
+                        processor.getMeanDelayUs() + piece.getSchedulingDelayUs(),
+                        nowUs);
             }
             download.onPiece(peer, piece);
             requestTask.request();

@@ -12,6 +12,10 @@ import io.shardfence.protocol.wire.TablePiece;
 final class PeerWindow {
     private static final int MIN_PIECE_BYTES = 4 << 10;
     private static final int MIN_PIECES_PER_WINDOW = 4;
+    private static final int INITIAL_WINDOW_BYTES = 16 * MIN_PIECE_BYTES;
+
+    /** The link may have become slower or busier during a pause, so the window then starts again. */
+    private static final long IDLE_TIMEOUT_US = 5_000_000;
 
     /** A round's least delay is the standing queue, if the round outlasts the waits of threads for a processor. */
     private static final long MIN_ROUND_US = 50_000;
@@ -21,15 +25,11 @@ final class PeerWindow {
     /** Bursts leave the queue empty in between, so a round's mean is limited too: to this multiple of what its least may be. */
     private static final double MAX_MEAN_DELAY_FACTOR = 2;
 
-    
-
     /** Timers are this late at both ends together even if processors are free. */
     private static final long NORMAL_SCHEDULING_DELAY_US = 3_000;
 
-    
-
     /** Of the budget. A write passes several links, but a smaller share loses more throughput than latency. */
- private static final double BUDGET_SHARE = 0.7;
+    private static final double BUDGET_SHARE = 0.7;
 
     /** A longer queue adds no throughput. */
     private static final long MAX_TARGET_DELAY_US = 25_000;
@@ -40,16 +40,16 @@ final class PeerWindow {
     long inFlightBytes;
 
     private final RecentMinimum recentDelaysUs = new RecentMinimum();
-    
+
     /** The inverse of the best recent throughput. */
     private final RecentMinimum recentUsPerMib = new RecentMinimum();
 
-    
- private long baseDelayUs;
+    private long baseDelayUs;
     private long targetDelayUs = MAX_TARGET_DELAY_US;
-    private double windowBytes = 16 * MIN_PIECE_BYTES;
+    private double windowBytes = INITIAL_WINDOW_BYTES;
     private double smoothedRoundTripUs;
     private long nextRequestUs;
+    private long lastSampleUs;
     private boolean slowStart = true;
     private Round round = new Round(0);
 
@@ -79,6 +79,12 @@ final class PeerWindow {
     }
 
     void recordRoundTrip(long roundTripUs, long nowUs) {
+        if (inFlightBytes == 0 && nowUs - lastSampleUs > IDLE_TIMEOUT_US) {
+            windowBytes = Math.min(windowBytes, INITIAL_WINDOW_BYTES);
+            slowStart = true;
+            round = new Round(nowUs);
+        }
+        lastSampleUs = nowUs;
         baseDelayUs = recentDelaysUs.addValue(roundTripUs, nowUs / 1000);
         smoothedRoundTripUs += (roundTripUs - smoothedRoundTripUs) / (smoothedRoundTripUs == 0 ? 1 : 8);
     }
@@ -89,7 +95,8 @@ final class PeerWindow {
         long delayUs = Math.max(1, nowUs - sendTimeUs - piece.getHoldTimeUs());
         recordRoundTrip(delayUs, nowUs);
         targetDelayUs = Math.min(MAX_TARGET_DELAY_US, (long) (BUDGET_SHARE * (double) budgetUs));
-        long allowedDelayUs = baseDelayUs + targetDelayUs + 2 * Math.max(0, schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
+        long allowedDelayUs =
+                baseDelayUs + targetDelayUs + 2 * Math.max(0, schedulingDelayUs - NORMAL_SCHEDULING_DELAY_US);
         if (slowStart
                 && round.filledWindow
                 && inFlightBytes >= windowBytes / 4
@@ -100,7 +107,7 @@ final class PeerWindow {
             return;
         }
         round.addSample(delayUs, piece.getHoldTimeUs());
- round.byteCount += piece.getData().size();
+        round.byteCount += piece.getData().size();
         if (round.sampleCount >= MIN_ROUND_SAMPLE_COUNT && nowUs - round.startUs >= MIN_ROUND_US) {
             resizeWindow(allowedDelayUs, nowUs);
             round = new Round(nowUs);
@@ -117,12 +124,14 @@ final class PeerWindow {
      */
     private void resizeWindow(long allowedDelayUs, long nowUs) {
         double meanDelayUs = (double) round.totalDelayUs / round.sampleCount;
-        long usPerMib = recentUsPerMib.addValue(((nowUs - round.startUs) << 20) / Math.max(1, round.byteCount), nowUs / 1000);
+        long usPerMib =
+                recentUsPerMib.addValue(((nowUs - round.startUs) << 20) / Math.max(1, round.byteCount), nowUs / 1000);
         // Whatever causes a delay, it is not the bytes that the link recently carried within the target.
- double harmlessBytes = (double) targetDelayUs * (1 << 20) / usPerMib;
-        double factor = Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR) );
+        double harmlessBytes = (double) targetDelayUs * (1 << 20) / usPerMib;
+        double factor =
+                Math.sqrt(allowedDelayUs / Math.max((double) round.minDelayUs, meanDelayUs / MAX_MEAN_DELAY_FACTOR));
         slowStart &= factor >= 1;
- factor = Math.max(factor, harmlessBytes / windowBytes);
+        factor = Math.max(factor, harmlessBytes / windowBytes);
         if (round.minHoldUs > MIN_TIMEOUT_MS * 1000) {
             factor = 0;
         } else if (!round.filledWindow || round.minHoldUs > allowedDelayUs) {
@@ -135,7 +144,7 @@ final class PeerWindow {
     private static final class Round {
         final long startUs;
         int sampleCount;
- long byteCount;
+        long byteCount;
         long minDelayUs = Long.MAX_VALUE;
         long totalDelayUs;
         long minHoldUs = Long.MAX_VALUE;

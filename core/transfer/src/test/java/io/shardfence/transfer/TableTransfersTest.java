@@ -1,6 +1,5 @@
 package io.shardfence.transfer;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.shardfence.transfer.TransferCluster.Node;
 import io.shardfence.transfer.TransferCluster.Outcome;
 import io.shardfence.transfer.TransferCluster.Result;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -272,9 +272,26 @@ class TableTransfersTest {
                 .toList();
         tables.forEach(file -> first.fetch(file, donor).await());
         cluster.network.setProfile(first.id, second.id, LinkProfile.LAN.withBytesPerSecond(LINK_RATE / 10));
-        List<Result> results = tables.stream().map(file -> second.fetch(file, first, donor)).toList();
+        List<Result> results =
+                tables.stream().map(file -> second.fetch(file, first, donor)).toList();
         assertThat(results).allMatch(result -> result.await() == Outcome.FETCHED);
         assertThat(first.getSentByteCount()).isLessThan(2L * FILE_BYTES);
+    }
+
+    @Test
+    void windowOfAFasterLinkIsForgottenDuringAPause() {
+        cluster.network.setDefaultProfile(LinkProfile.LAN.withBytesPerSecond(50 * LINK_RATE));
+        first.fetch(donor.files.addExport(cluster.createBytes(4 * FILE_BYTES)), donor)
+                .await();
+        cluster.network.setDefaultProfile(LinkProfile.LAN.withBytesPerSecond(LINK_RATE));
+        cluster.scheduler.runFor(30_000);
+        Result result = first.fetch(table, donor);
+        while (result.outcome == Outcome.PENDING) {
+            cluster.scheduler.runFor(1);
+            assertThat(cluster.network.getQueuedBytes(donor.id, first.id, Lane.TABLE))
+                    .isLessThan(128 << 10);
+        }
+        assertFetched(first, result);
     }
 
     @Test

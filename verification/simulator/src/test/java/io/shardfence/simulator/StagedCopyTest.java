@@ -173,7 +173,8 @@ class StagedCopyTest {
         List<Integer> sourceIds = sourceIndex == 0
                 ? cluster.getTopology().getShards(0).getReplicasList()
                 : List.of(cluster.getTopology().getShards(1).getReplicas(sourceIndex - 1));
-        List<FakeTableFiles> sources = sourceIds.stream().map(id -> getTableFiles(cluster.getNode(id))).toList();
+        List<FakeTableFiles> sources =
+                sourceIds.stream().map(id -> getTableFiles(cluster.getNode(id))).toList();
         beginSlowReshard();
         Set<Long> knownIds = new HashSet<>();
         sources.forEach(files -> knownIds.addAll(files.listIds()));

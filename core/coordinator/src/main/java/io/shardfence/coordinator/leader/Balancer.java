@@ -17,8 +17,7 @@ final class Balancer {
     private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;
 
     /** Within one limit the lightest recipient goes first, which is the slowest. So a large factor gives it the most slots. */
- private static final double SERVER_QUEUE_GROWTH_FACTOR = 1.5;
-
+    private static final double SERVER_QUEUE_GROWTH_FACTOR = 1.5;
 
     private static final int MAX_RUN_COUNT = 65_536;
     /** Small moves between one pair of shards share their directives, reports and log entries. Eight bursts fill the
