@@ -45,8 +45,6 @@ public final class BackupCommand extends ClusterCommand {
     private static final int MAX_CLIENT_COUNT = 4;
     /** With the timer's and the log's delays, a write waits at most 250 ms. */
     private static final Duration DEFAULT_MAX_PAUSE = Duration.ofMillis(200);
-    /** Snapshot files are valid without being one instant, so {@code --output} does not insist on it for long. */
-    private static final Duration OUTPUT_RETRY_DURATION = Duration.ofSeconds(5);
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     /** The attempts take up to one timeout, and the last of them has three rounds. */
@@ -74,8 +72,7 @@ public final class BackupCommand extends ClusterCommand {
             description = "How long one attempt at the cut may pause writes, up to 1s (default: 200ms).")
     private Duration maxPause = DEFAULT_MAX_PAUSE;
 
-    private final String stopId = CommandIds.generateId("backup");
-    private boolean oneInstant;
+    private String stopId = CommandIds.generateId("backup");
     private long holdMs;
 
     @Override
@@ -103,12 +100,10 @@ public final class BackupCommand extends ClusterCommand {
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             BackupManifest manifest = new RepositoryBackup(admin, client, repository, getTimeout(), this::printNotice)
                     .addBackup(full, cut -> {
-                        StatusReply status = takeCut(admin, client, cut, getTimeout());
-                        if (!oneInstant) {
-                            throw Failures.createRetryable(describeMissedInstant());
-                        }
-                        return status;
-                    });
+    // A backup that loses its cut takes another, and a stop id places only one hold.
+    stopId = CommandIds.generateId("backup");
+    return takeCut(admin, client, cut);
+});
             printReport(BackupReports.createResultTree(repository, manifest), BackupReports.formatUpload(manifest));
         }
     }
@@ -119,11 +114,7 @@ public final class BackupCommand extends ClusterCommand {
                 .limit(getClientCount())
                 .toList();
         try (BackupCut cut = new BackupCut(clients.get(0), stopId, List.of())) {
-            StatusReply status =
-                    takeCut(admin, clients.get(0), cut, Collections.min(List.of(OUTPUT_RETRY_DURATION, getTimeout())));
-            if (!oneInstant) {
-                printNotice("warning: these snapshots are not one instant of the cluster: " + describeMissedInstant());
-            }
+            StatusReply status = takeCut(admin, clients.get(0), cut);
             BackupSet snapshots = backup.writeSnapshots(clients, cut, status, stopId);
             Outcome recorded =
                     BackupEvents.recordEvent(admin, stopId, BackupEvent.BACKUP_EVENT_FINISH, status.getTimeUs());
@@ -138,16 +129,19 @@ public final class BackupCommand extends ClusterCommand {
         }
     }
 
-    private StatusReply takeCut(AdminClient admin, ShardfenceClient client, BackupCut cut, Duration retryDuration)
+    private StatusReply takeCut(AdminClient admin, ShardfenceClient client, BackupCut cut)
             throws InterruptedException {
         connectToLeaders(admin, client);
         try (OwnHold hold = createHold(admin)) {
             long startNs = System.nanoTime();
             hold.placeHold();
             StatusReply status = admin.getBriefStatus();
-            oneInstant = cut.takeCut(status, maxPause, retryDuration);
+            boolean oneInstant = cut.takeCut(status, maxPause, getTimeout());
             hold.releaseUnbrokenHold();
             holdMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+            if (!oneInstant) {
+ throw Failures.createRetryable(describeMissedInstant());
+}
             return status;
         }
     }
@@ -173,7 +167,7 @@ public final class BackupCommand extends ClusterCommand {
     private void printReport(Map<String, Object> tree, String text) {
         tree.put("stop_id", stopId);
         tree.put("hold_ms", holdMs);
-        tree.put("one_instant", oneInstant);
+        tree.put("one_instant", true);
         printResult(tree, () -> text);
     }
 

@@ -278,6 +278,28 @@ class RepositoryBackupTest {
     }
 
     @Test
+    void backupTakesANewCutAfterEveryReplicaRestarts() throws Exception {
+        String earlierId = runOnRepository(0, "backup").get("backup").asText();
+        AtomicBoolean restarted = new AtomicBoolean();
+        List<String> servers = List.of("server-1", "server-2", "server-3");
+
+        BackupManifest manifest = runBackup(id -> {
+            if (!restarted.getAndSet(true)) {
+                servers.forEach(SOURCE::killNode);
+                for (String server : servers) {
+                    SOURCE.getLocalCluster().startNode(server);
+                }
+                waitUntil("every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
+                changeRows(IntStream.range(0, 100));
+            }
+        });
+
+        assertThat(exportRows()).isEqualTo(rows);
+        assertThat(repository.resolve("data").toFile().list()).containsExactlyInAnyOrder(earlierId, manifest.getBackupId());
+        assertThat(repository.resolve("pending")).isEmptyDirectory();
+    }
+
+    @Test
     void holdOfAKilledBackupIsReleasedByTheCoordinator() {
         SOURCE.getAdmin()
                 .stop(

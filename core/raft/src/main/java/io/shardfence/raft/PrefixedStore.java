@@ -122,6 +122,11 @@ public final class PrefixedStore implements KeyValueStore {
                     page -> onDamage.accept(convertPage(page)));
         }
 
+        @Override
+        public void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
+            snapshot.readBulkPage(addPrefixes(ranges), maxBytes, page -> onPage.accept(convertPage(page)));
+        }
+
         /** {@code newPrefix} is absolute, so that the file can be ingested into any namespace. */
         @Override
         public void exportTable(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's rows at a backup's cut, and their upload under the pacer. */
 final class PinnedCut {
-    private static final int PAGES_PER_READ = 4;
+    private static final int PAGES_PER_READ = 16;
 
     private final ServerContext server;
     private final OpenSnapshots snapshots;
@@ -27,7 +27,6 @@ final class PinnedCut {
     private final ShardCut cut;
     private final Runnable onRead;
     private Scheduler.@Nullable Cancellable upload;
-    private Scheduler.Cancellable grant = () -> {};
     private WorkProgress progress = WorkProgress.getDefaultInstance();
     private long snapshotId;
     private boolean closed;
@@ -75,7 +74,6 @@ final class PinnedCut {
     WorkProgress pollUpload(BackupWorkers workers, UploadCut request) {
         WorkProgress reported = progress;
         if (!reported.getFailure().isEmpty()) {
-            grant.cancel();
             upload = null;
             progress = WorkProgress.getDefaultInstance();
         } else if (upload == null) {
@@ -90,7 +88,6 @@ final class PinnedCut {
 
     void close() {
         closed = true;
-        grant.cancel();
         if (upload != null) {
             upload.cancel();
         }
@@ -114,18 +111,10 @@ final class PinnedCut {
         }
         onRead.run();
         int maxBytes = PAGES_PER_READ * server.rules().getMaxPageBytes();
-        Consumer<CutPage> chargePage = page -> {
-            server.pacer().charge(Direction.LOCAL, page.scannedByteCount());
-            onPage.accept(page);
-        };
-        // The size is known, and charged, only afterwards.
-        grant = server.pacer().acquire(Direction.LOCAL, 0, () -> {
-            grant = () -> {};
-            if (deleteVersion == 0) {
-                rows.readRows(minVersion, from, maxBytes, chargePage);
-            } else {
-                rows.readDeletedKeys(deleteVersion, from, maxBytes, chargePage);
-            }
-        });
+        if (deleteVersion == 0) {
+            rows.readRows(minVersion, from, maxBytes, onPage);
+        } else {
+            rows.readDeletedKeys(deleteVersion, from, maxBytes, onPage);
+        }
     }
 }

@@ -28,6 +28,11 @@ public interface StoreSnapshot extends AutoCloseable {
             Consumer<StorePage> onPage,
             Consumer<StorePage> onDamage);
 
+    /** As {@link #readPage}, for a long scan: it reads ahead, bypasses the cache, and runs at a low priority under the pacer. */
+    default void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
+        readPage(ranges, Integer.MAX_VALUE, maxBytes, onPage);
+    }
+
     /**
      * Writes rows to a table file for {@link KeyValueStore#ingestTable}. Each key loses its first {@code
      * strippedByteCount} bytes and gains {@code newPrefix}, and the results must ascend. The file ends once its keys and

@@ -42,16 +42,16 @@ public final class RowSnapshot implements AutoCloseable {
                 page -> onPage.accept(RowPage.decode(page, UnsafeByteOperations::unsafeWrap)));
     }
 
-    /** As {@link #readPage}, with the values as their users wrote them instead of as they are stored. */
+    /** Reads a page of a long scan under the pacer, with the values as their users wrote them. */
     public void readDecodedPage(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage) {
         readStorePage(from, maxBytes, page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
     }
 
     void readStorePage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
-        snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onPage);
+        snapshot.readBulkPage(listRanges(from), maxBytes, onPage);
     }
 
-    /** As {@link #readDecodedPage}. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
+    /** As {@link #readDecodedPage}, without pacing. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
     public void readIntactRows(
             RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage, Consumer<List<Row>> onDamage) {
         snapshot.readPage(

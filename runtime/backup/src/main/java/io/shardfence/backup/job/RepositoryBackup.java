@@ -39,6 +39,8 @@ public final class RepositoryBackup {
 
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final int MAX_CUT_COUNT = 3;
+
     private final AdminClient admin;
     private final ShardfenceClient client;
     private final Repository repository;
@@ -50,6 +52,15 @@ public final class RepositoryBackup {
     public interface CutTaker {
         /** Returns the brief status under that hold. */
         StatusReply takeCut(BackupCut cut) throws InterruptedException;
+    }
+
+    /** No reachable replica has a shard's cut any longer, because they restarted or moved. */
+    private static final class LostCutException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        LostCutException(int shard) {
+            super("no replica of shard " + shard + " still has its cut");
+        }
     }
 
     public RepositoryBackup(
@@ -78,7 +89,20 @@ public final class RepositoryBackup {
         for (PendingBackup pending : catalog.listPending()) {
             resumeBackup(pending);
         }
-        String id = catalog.createBackupId(status.getTimeUs());
+        for (int cutCount = 1; ; cutCount++) {
+            try {
+                return takeBackup(full, taker);
+            } catch (LostCutException e) {
+                if (cutCount == MAX_CUT_COUNT) {
+                    throw Failures.createRetryable(e.getMessage() + ", and this backup has lost " + cutCount + " cuts");
+                }
+                notices.accept("taking a new cut, because " + e.getMessage());
+            }
+        }
+    }
+
+    private BackupManifest takeBackup(boolean full, CutTaker taker) throws IOException, InterruptedException {
+        String id = catalog.createBackupId(admin.getBriefStatus().getTimeUs());
         try (BackupCut cut = new BackupCut(client, id, List.of())) {
             PendingBackup.Builder pending = beginBackup(id, full);
             StatusReply held = taker.takeCut(cut);
@@ -153,9 +177,8 @@ public final class RepositoryBackup {
             }
             notices.accept("resuming the unfinished backup " + id);
             finishBackup(pending, cut);
-        } catch (AdminException e) {
-            notices.accept("discarding the unfinished backup " + id + ": "
-                    + e.getOutcome().getReason());
+        } catch (AdminException | LostCutException e) {
+            notices.accept("discarding the unfinished backup " + id + ": " + e.getMessage());
             abandonBackup(id);
         }
     }
@@ -238,6 +261,9 @@ public final class RepositoryBackup {
             } catch (AdminException e) {
                 // Another process that drives this backup may have seen the part complete, and released its cut.
                 if (catalog.findPart(id, upload.getKey()).isEmpty()) {
+                    if (!cut.isPinned(List.of(cut.getShards().get(upload.getKey())))) {
+                        throw new LostCutException(upload.getKey());
+                    }
                     throw Failures.createRetryable("no replica could upload shard " + upload.getKey() + ": "
                             + e.getOutcome().getReason());
                 }

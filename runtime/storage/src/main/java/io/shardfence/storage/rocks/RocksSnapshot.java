@@ -74,6 +74,24 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
+    public void readBulkPage(List<KeyRange> ranges, int maxBytes, Consumer<StorePage> onPage) {
+        List<KeyRange> checkedRanges = checkRanges(ranges);
+        // What is read beyond the end of the page is wasted.
+        long readaheadBytes = Math.min(StateDatabase.READAHEAD_BYTES, maxBytes / 2);
+        referenceCount.incrementAndGet();
+        context.threads().bulkReaders.submit(() -> runCall(() -> {
+            BulkPage page = new BulkPage(maxBytes, context.tableFiles());
+            StorePage finished = page.finish(visitRows(
+                    checkedRanges, () -> new ReadOptions().setFillCache(false).setReadaheadSize(readaheadBytes), page::addRow));
+            context.threads().runOnLogicThread(() -> {
+                if (!closed) {
+                    onPage.accept(finished);
+                }
+            });
+        }));
+    }
+
+    @Override
     public void exportTable(
             List<KeyRange> ranges,
             int strippedByteCount,

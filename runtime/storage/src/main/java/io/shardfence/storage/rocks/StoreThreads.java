@@ -33,6 +33,7 @@ final class StoreThreads {
     final Pool readers = new Pool("read", READER_THREAD_COUNT);
     final Pool pageReaders = new Pool("page", PAGE_THREAD_COUNT);
     final PageReads pageReads = new PageReads(this);
+    final Pool bulkReaders = new Pool("bulk", PAGE_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool exporters = new Pool("export", EXPORT_THREAD_COUNT, Thread.MIN_PRIORITY);
     final Pool reclaimer = new Pool("reclaim", 1);
     final Pool compactor = new Pool("compact", 1);
@@ -122,7 +123,7 @@ final class StoreThreads {
     void close(Runnable cancellation) {
         closed = true;
         List<Pool> pools =
-                List.of(writer, readers, pageReaders, exporters, reclaimer, compactor, renewer, checkpointer, monitor);
+                List.of(writer, readers, pageReaders, bulkReaders, exporters, reclaimer, compactor, renewer, checkpointer, monitor);
         pools.forEach(pool -> pool.executor.shutdownNow());
         cancellation.run();
         try {
