@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardfence.api.backup.BackupCut;
+import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.ShardCut;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.shardfence.api.data.ShardfenceClient;
@@ -278,18 +281,23 @@ class RepositoryBackupTest {
     }
 
     @Test
-    void backupTakesANewCutAfterEveryReplicaRestarts() throws Exception {
+    void backupTakesANewCutAfterEveryReplicaHasLostTheFirst() throws Exception {
         String earlierId = runOnRepository(0, "backup").get("backup").asText();
-        AtomicBoolean restarted = new AtomicBoolean();
-        List<String> servers = List.of("server-1", "server-2", "server-3");
+        AtomicBoolean lost = new AtomicBoolean();
+        List<ShardCut> shards = SOURCE.getAdmin().getTopology().getShardsList().stream()
+                .map(shard -> ShardCut.newBuilder().setShard(shard.getId()).addAllNodes(shard.getReplicasList()).build())
+                .toList();
 
         BackupManifest manifest = runBackup(id -> {
-            if (!restarted.getAndSet(true)) {
-                servers.forEach(SOURCE::killNode);
-                for (String server : servers) {
-                    SOURCE.getLocalCluster().startNode(server);
+            if (!lost.getAndSet(true)) {
+                // A restart would lose the cut only if the store had been flushed since.
+                try (ShardfenceClient client = TestRows.connectClient(SOURCE);
+                        BackupCut cut = new BackupCut(client, id, shards)) {
+                    ShardCut shard = shards.get(0);
+                    for (int node : shard.getNodesList()) {
+                        client.sendBackupQuery(node, 0, cut.createQuery(shard).setAction(CutAction.CUT_ACTION_RELEASE).build(), Duration.ofMinutes(1)).join();
+                    }
                 }
-                waitUntil("every replica is usable", () -> SOURCE.getAdmin().checkHealth().getOk());
                 changeRows(IntStream.range(0, 100));
             }
         });

@@ -44,6 +44,12 @@ class OpenApiTest {
         sendPost(200, "/v1/recover", "{'trust_disks':true}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");
+        for (String path : List.of("/v1/backups", "/v1/backups/list", "/v1/backups/verify", "/v1/restore")) {
+            sendPost(400, path, "{'id':'i','repository':'relative'}");
+        }
+        sendPost(400, "/v1/backups/prune", "{'id':'i','repository':'relative','keep':1}");
+        sendPost(400, "/v1/export", "{'id':'i','file':'rows','key':'k'}");
+        sendPost(400, "/v1/import", "{'id':'i','file':'rows','overwrite':true}");
         sendPost(409, "/v1/nodes/{node}/maintenance", "{'id':'maintenance','duration_ms':0}");
         sendPost(404, "/v1/nodes/plan", "{'remove':'absent'}");
         sendPost(404, "/v1/nodes", "{'id':'g','remove':'absent'}");

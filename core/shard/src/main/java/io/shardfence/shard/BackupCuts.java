@@ -116,7 +116,7 @@ final class BackupCuts {
         }
     }
 
-    /** A replica that has not heard of the backup since its start pins nothing, so a replay of the log never does. */
+    /** A replica that has not heard of the backup since its start pins nothing. One that has may pin again during its replay. */
     void applyCut(long index, TakeCut entry) {
         Backup backup = backups.get(entry.getBackupId());
         if (backup != null && entry.getAttempt() > backup.getPinnedAttempt()) {

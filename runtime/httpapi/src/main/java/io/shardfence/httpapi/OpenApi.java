@@ -2,6 +2,7 @@ package io.shardfence.httpapi;
 
 import static io.shardfence.httpapi.JsonSchemas.createObject;
 
+import io.shardfence.protocol.wire.BackupOperationRequest;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -46,6 +47,7 @@ public final class OpenApi {
                 "recover",
                 RecoverRequest.getDescriptor().getFields(),
                 RecoverReply.getDescriptor());
+        List.of(BackupOperation.values()).forEach(api::addBackupOperation);
         return createObject(
                 "openapi", "3.1.0",
                 "info", createObject("title", "Shardfence", "version", "1"),
@@ -69,12 +71,22 @@ public final class OpenApi {
                 first.path(),
                 name,
                 inputs,
-                first.getReplyField().getMessageType());
+                describeResponses(first.getReplyField().getMessageType()));
     }
 
     private void addNodeOperation(
             String method, PathTemplate path, String name, List<FieldDescriptor> fields, Descriptor reply) {
-        addOperation(method, path, name, List.of(new Input(describeFields(fields), List.of())), reply);
+        addOperation(method, path, name, List.of(new Input(describeFields(fields), List.of())), describeResponses(reply));
+    }
+
+    private void addBackupOperation(BackupOperation operation) {
+        List<FieldDescriptor> fields = operation.getFields().stream()
+                .map(BackupOperationRequest.getDescriptor()::findFieldByName)
+                .toList();
+        Map<String, Object> responses = describeResponses(ErrorReply.getDescriptor());
+        responses.put("200", describeBody("The command's output under --json.", List.of(createObject("type", "object"))));
+        addOperation("POST", operation.getPath(), operation.getOperationId(),
+                List.of(new Input(describeFields(fields), operation.getRequiredFields())), responses);
     }
 
     private static Input describeInput(AdminRoute route, boolean hasKinds) {
@@ -98,7 +110,7 @@ public final class OpenApi {
         return properties;
     }
 
-    private void addOperation(String method, PathTemplate path, String name, List<Input> inputs, Descriptor reply) {
+    private void addOperation(String method, PathTemplate path, String name, List<Input> inputs, Map<String, Object> responses) {
         List<Object> parameters = new ArrayList<>();
         Input first = inputs.get(0);
         for (String field : List.copyOf(first.properties().keySet())) {
@@ -122,7 +134,7 @@ public final class OpenApi {
                     .toList();
             operation.put("requestBody", describeBody("The request.", bodies));
         }
-        operation.put("responses", describeResponses(reply));
+        operation.put("responses", responses);
         paths.computeIfAbsent(path.template(), template -> new LinkedHashMap<>())
                 .put(method.toLowerCase(Locale.ROOT), operation);
     }

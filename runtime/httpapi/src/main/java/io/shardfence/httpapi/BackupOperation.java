@@ -1,0 +1,46 @@
+package io.shardfence.httpapi;
+
+import java.util.List;
+import java.util.Locale;
+
+/** The routes that run a backup command on the node that receives the request. A field is named after its option. */
+public enum BackupOperation {
+    BACKUP("/v1/backups", "repository", "full hold max_pause_ms"),
+    BACKUP_LIST("/v1/backups/list", "repository", ""),
+    BACKUP_PRUNE("/v1/backups/prune", "repository keep", ""),
+    VERIFY("/v1/backups/verify", "repository", "backup quick"),
+    RESTORE("/v1/restore", "repository", "backup"),
+    EXPORT("/v1/export", "file", "repository backup key key_base64 range"),
+    IMPORT("/v1/import", "file", "overwrite");
+
+    private final String path;
+    private final String requiredFields;
+    private final String optionalFields;
+
+    BackupOperation(String path, String requiredFields, String optionalFields) {
+        this.path = path;
+        this.requiredFields = "id " + requiredFields;
+        this.optionalFields = "timeout_ms " + optionalFields;
+    }
+
+    public PathTemplate getPath() {
+        return new PathTemplate(path);
+    }
+
+    public String getOperationId() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the command, and its subcommand if it has one. */
+    public List<String> getCommand() {
+        return List.of(getOperationId().split("_"));
+    }
+
+    public List<String> getRequiredFields() {
+        return List.of(requiredFields.split(" "));
+    }
+
+    public List<String> getFields() {
+        return List.of((requiredFields + " " + optionalFields).split(" "));
+    }
+}

@@ -1,0 +1,98 @@
+package io.shardfence.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardfence.httpapi.BackupOperation;
+import io.shardfence.httpapi.HttpApi;
+import io.shardfence.httpapi.InvalidInputException;
+import io.shardfence.httpapi.Json;
+import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.protocol.wire.BackupOperationRequest;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A backup command in a child process, so that its heap and its garbage collections cannot affect the node. */
+record BackupProcess(List<String> arguments) {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupProcess.class);
+    private static final String DIRECTORY_VARIABLE = "SHARDFENCE_FILE_DIRECTORY";
+    private static final Pattern FILE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
+
+    /** {@code presentFields} distinguishes an absent field of {@code request} from an empty one. */
+    static BackupProcess create(BackupOperation operation, BackupOperationRequest request, Set<String> presentFields) {
+        List<String> arguments = new ArrayList<>(operation.getCommand());
+        for (String name : operation.getFields().stream().filter(presentFields::contains).toList()) {
+            String value = request.getField(BackupOperationRequest.getDescriptor().findFieldByName(name)).toString();
+            if (value.indexOf('\0') >= 0) {
+                throw new InvalidInputException("field '" + name + "' must not contain U+0000");
+            } else if (name.equals("repository") && !value.startsWith("/") && !value.startsWith("s3://")) {
+                throw new InvalidInputException("field 'repository' must be an absolute path or s3://bucket/prefix");
+            }
+            switch (name) {
+                case "id", "timeout_ms" -> {}
+                case "max_pause_ms" -> arguments.add("--max-pause=" + value + "ms");
+                case "file" -> arguments.add((operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(value));
+                default -> arguments.add("--" + name.replace('_', '-') + "=" + value);
+            }
+        }
+        arguments.add("--json");
+        return new BackupProcess(arguments);
+    }
+
+    /** Blocks until the command has exited. */
+    Response runCommand(Path clusterFile) {
+        LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
+        List<String> command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xlog:disable", "-XX:+UseSerialGC", "-Xmn64m",
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
+                "-cp", System.getProperty("java.class.path"),
+                "io.shardfence.cli.Main"));
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().putAll(Map.of("SHARDFENCE_CLUSTER", clusterFile.toString(), "LC_ALL", "C.UTF-8"));
+        try {
+            Process process = builder.start();
+            byte[] output = process.getInputStream().readAllBytes();
+            return createResponse(process.onExit().join().exitValue(), output);
+        } catch (IOException e) {
+            return createFailure(e.toString());
+        }
+    }
+
+    private static Response createResponse(int exitCode, byte[] output) {
+        Map<?, ?> tree = output.length == 0 ? Map.of("error", "exit code " + exitCode) : Json.parseObject(output);
+        if (exitCode == 0) {
+            return Response.createJson(200, tree);
+        } else if (tree.get("outcome") instanceof Map<?, ?> fields) {
+            Outcome.Builder outcome = ProtoBinder.STRICT.bindFields(fields, Outcome.newBuilder());
+            return outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE
+                    ? createFailure(outcome.getReason())
+                    : Response.createJson(HttpApi.getHttpStatus(outcome.getStatus()), tree);
+        }
+        return createFailure(String.valueOf(tree.get("error")));
+    }
+
+    /** An ended operation is never {@code retryable}, because that makes its caller poll. */
+    private static Response createFailure(String reason) {
+        return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, "the operation failed, and a new id repeats it: " + reason);
+    }
+
+    private static Path resolveFile(String name) {
+        String directory = System.getenv().getOrDefault(DIRECTORY_VARIABLE, "");
+        if (!FILE_NAME.matcher(name).matches()) {
+            throw new InvalidInputException("field 'file' must be a name that matches " + FILE_NAME);
+        } else if (directory.isEmpty()) {
+            throw new InvalidInputException("field 'file' needs a node that was started with " + DIRECTORY_VARIABLE);
+        }
+        return Path.of(directory, name).toAbsolutePath();
+    }
+}
