@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's rows at a backup's cut, and their upload under the pacer. */
 final class PinnedCut {
-    private static final int PAGES_PER_READ = 16;
+    private static final int PAGES_PER_READ = 8;
 
     private final ServerContext server;
     private final OpenSnapshots snapshots;

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.shardfence.protocol.wire.BlobReference;
@@ -41,12 +42,17 @@ final class FileBuffer {
     }
 
     BlobReference appendBlob(MessageLite message) {
+        return appendBlob(message, UnaryOperator.identity());
+    }
+
+    /** {@code copier} returns the encoded blob in the memory that holds it until the file is written. */
+    BlobReference appendBlob(MessageLite message, UnaryOperator<ByteString> copier) {
         byte[] bytes = message.toByteArray();
         BlobReference.Builder reference = BlobReference.newBuilder()
                 .setFile(name)
                 .setOffset(contents.size())
                 .setHash(computeHash(bytes));
-        ByteString blob = codec.encodeBlob(bytes, name, contents.size());
+        ByteString blob = copier.apply(codec.encodeBlob(bytes, name, contents.size()));
         // The blob's own checksum would not reveal damage during compression or encryption.
         if (computeHash(codec.decodeBlob(blob.toByteArray(), name, contents.size())) != reference.getHash()) {
             throw Repository.createDamage(name, "was damaged in memory before it was written");

@@ -47,12 +47,13 @@ public final class PartWriter {
     private final BlockIndex.Builder index = BlockIndex.newBuilder();
     private final ExecutorService writers = Executors.newFixedThreadPool(MAX_PENDING_FILE_COUNT);
     private final Queue<PendingFile> pendingFiles = new ArrayDeque<>();
+    private final SlabPool slabs = new SlabPool();
     private FileBuffer file;
     private int blockBytes;
     private long storedRowCount;
 
     /** {@code progress} is true once this file and all earlier ones are written. */
-    private record PendingFile(Future<?> write, BackupPart progress) {}
+    private record PendingFile(Future<?> write, BackupPart progress, Runnable slabRelease) {}
 
     /** The reader of {@code source} is called on this thread, and may call back on any. */
     public PartWriter(Repository repository, String backupId, CutSource source, int maxFileBytes) {
@@ -122,7 +123,7 @@ public final class PartWriter {
     private void finishBlock() {
         if (block.getRowsCount() > 0) {
             index.addBlocks(BlobSpan.newBuilder()
-                    .setBlob(file.appendBlob(block.build()).toBuilder().clearFile())
+                    .setBlob(file.appendBlob(block.build(), slabs::copyBlob).toBuilder().clearFile())
                     .setFirstPosition(Positions.hashKey(block.getRows(0).getKey()))
                     .setLastPosition(Positions.hashKey(
                             block.getRows(block.getRowsCount() - 1).getKey())));
@@ -151,7 +152,7 @@ public final class PartWriter {
             repository.writeFile(finished);
             return null;
         });
-        pendingFiles.add(new PendingFile(write, part.build()));
+        pendingFiles.add(new PendingFile(write, part.build(), slabs.sealSlabs()));
         index.clear();
         file = createDataFile();
     }
@@ -160,6 +161,7 @@ public final class PartWriter {
         while (pendingFiles.size() > remainingCount) {
             PendingFile oldest = pendingFiles.remove();
             ParallelTasks.awaitTask(oldest.write());
+            oldest.slabRelease().run();
             repository.writeRecord(getProgressFile(), oldest.progress());
             storedRowCount = oldest.progress().getRowCount();
         }
