@@ -25,7 +25,6 @@ import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -100,10 +99,10 @@ public final class BackupCommand extends ClusterCommand {
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             BackupManifest manifest = new RepositoryBackup(admin, client, repository, getTimeout(), this::printNotice)
                     .addBackup(full, cut -> {
-    // A backup that loses its cut takes another, and a stop id places only one hold.
-    stopId = CommandIds.generateId("backup");
-    return takeCut(admin, client, cut);
-});
+                        // A backup that loses its cut takes another, and a stop id places only one hold.
+                        stopId = CommandIds.generateId("backup");
+                        return takeCut(admin, client, cut);
+                    });
             printReport(BackupReports.createResultTree(repository, manifest), BackupReports.formatUpload(manifest));
         }
     }
@@ -129,8 +128,7 @@ public final class BackupCommand extends ClusterCommand {
         }
     }
 
-    private StatusReply takeCut(AdminClient admin, ShardfenceClient client, BackupCut cut)
-            throws InterruptedException {
+    private StatusReply takeCut(AdminClient admin, ShardfenceClient client, BackupCut cut) throws InterruptedException {
         connectToLeaders(admin, client);
         try (OwnHold hold = createHold(admin)) {
             long startNs = System.nanoTime();
@@ -140,8 +138,8 @@ public final class BackupCommand extends ClusterCommand {
             hold.releaseUnbrokenHold();
             holdMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
             if (!oneInstant) {
- throw Failures.createRetryable(describeMissedInstant());
-}
+                throw Failures.createRetryable(describeMissedInstant());
+            }
             return status;
         }
     }

@@ -30,31 +30,55 @@ class HttpBackupTest {
     @Test
     void everyBackupOperationWorksOverHttp() throws Exception {
         source.killNode("server-1");
-        source.startNodesFromShell("export SHARDFENCE_FILE_DIRECTORY='" + directory + "'").expectExitCode(0);
+        source.startNodesFromShell("export SHARDFENCE_FILE_DIRECTORY='" + directory + "'")
+                .expectExitCode(0);
         Map<String, String> rows = Map.of("--clé", "settled", "other", "open");
         TestRows.writeRows(source, rows);
 
-        source.sendPost("server-1", "/v1/backups", formatBody("'id':'a',REPOSITORY,'timeout_ms':1")).expectJson(503);
+        source.sendPost("server-1", "/v1/backups", formatBody("'id':'a',REPOSITORY,'timeout_ms':1"))
+                .expectJson(503);
         JsonNode backup = runOperation(source, 200, "/v1/backups", "'id':'a',REPOSITORY");
-        assertThat(runOperation(source, 200, "/v1/backups", "'id':'a',REPOSITORY")).isEqualTo(backup);
-        assertThat(runOperation(source, 409, "/v1/backups", "'id':'a',REPOSITORY,'full':true").toString()).contains("id_conflict");
-        assertThat(runOperation(source, 200, "/v1/backups/list", "'id':'b',REPOSITORY").get("backups")).hasSize(1);
-        assertThat(runOperation(source, 200, "/v1/backups/prune", "'id':'c',REPOSITORY,'keep':1").get("kept")).containsExactly(backup.get("backup"));
-        assertThat(runOperation(source, 200, "/v1/backups/verify", "'id':'d',REPOSITORY,'quick':false").get("row_count").asInt()).isEqualTo(2);
-        assertThat(runOperation(source, 409, "/v1/restore", "'id':'e',REPOSITORY").toString()).contains("not empty");
+        assertThat(runOperation(source, 200, "/v1/backups", "'id':'a',REPOSITORY"))
+                .isEqualTo(backup);
+        assertThat(runOperation(source, 409, "/v1/backups", "'id':'a',REPOSITORY,'full':true")
+                        .toString())
+                .contains("id_conflict");
+        assertThat(runOperation(source, 200, "/v1/backups/list", "'id':'b',REPOSITORY")
+                        .get("backups"))
+                .hasSize(1);
+        assertThat(runOperation(source, 200, "/v1/backups/prune", "'id':'c',REPOSITORY,'keep':1")
+                        .get("kept"))
+                .containsExactly(backup.get("backup"));
+        assertThat(runOperation(source, 200, "/v1/backups/verify", "'id':'d',REPOSITORY,'quick':false")
+                        .get("row_count")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(runOperation(source, 409, "/v1/restore", "'id':'e',REPOSITORY")
+                        .toString())
+                .contains("not empty");
         runOperation(target, 200, "/v1/restore", "'id':'e',REPOSITORY");
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
 
         TestRows.writeRows(source, Map.of("--clé", "mistake"));
         runOperation(source, 200, "/v1/export", "'id':'f',REPOSITORY,'key':'--clé','file':'row.jsonl'");
-        assertThat(runOperation(source, 200, "/v1/import", "'id':'g','file':'row.jsonl','overwrite':false").get("skipped_count").asInt()).isOne();
+        assertThat(runOperation(source, 200, "/v1/import", "'id':'g','file':'row.jsonl','overwrite':false")
+                        .get("skipped_count")
+                        .asInt())
+                .isOne();
         runOperation(source, 200, "/v1/import", "'id':'h','file':'row.jsonl','overwrite':true");
         assertThat(TestRows.readRows(source)).isEqualTo(rows);
 
-        assertThat(runOperation(source, 400, "/v1/export", "'id':'i','file':'a/b'").toString()).contains("must be a name");
-        assertThat(runOperation(target, 400, "/v1/export", "'id':'i','file':'b'").toString()).contains("SHARDFENCE_FILE_DIRECTORY");
-        assertThat(runOperation(source, 400, "/v1/backups", "'id':'i',REPOSITORY,'keep':1").toString()).contains("'keep'");
-        assertThat(runOperation(source, 400, "/v1/backups", "REPOSITORY").toString()).contains("'id' is required");
+        assertThat(runOperation(source, 400, "/v1/export", "'id':'i','file':'a/b'")
+                        .toString())
+                .contains("must be a name");
+        assertThat(runOperation(target, 400, "/v1/export", "'id':'i','file':'b'")
+                        .toString())
+                .contains("SHARDFENCE_FILE_DIRECTORY");
+        assertThat(runOperation(source, 400, "/v1/backups", "'id':'i',REPOSITORY,'keep':1")
+                        .toString())
+                .contains("'keep'");
+        assertThat(runOperation(source, 400, "/v1/backups", "REPOSITORY").toString())
+                .contains("'id' is required");
     }
 
     private JsonNode runOperation(TestCluster cluster, int expectedStatus, String path, String fields) {
@@ -66,6 +90,10 @@ class HttpBackupTest {
     }
 
     private String formatBody(String singleQuotedFields) {
-        return "{" + singleQuotedFields.replace("REPOSITORY", "'repository':'" + directory.resolve("repository") + "'").replace('\'', '"') + "}";
+        return "{"
+                + singleQuotedFields
+                        .replace("REPOSITORY", "'repository':'" + directory.resolve("repository") + "'")
+                        .replace('\'', '"')
+                + "}";
     }
 }

@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shardfence.api.backup.BackupCut;
-import io.shardfence.protocol.wire.CutAction;
-import io.shardfence.protocol.wire.ShardCut;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.backup.job.RepositoryBackup;
@@ -18,7 +16,9 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
@@ -285,7 +285,10 @@ class RepositoryBackupTest {
         String earlierId = runOnRepository(0, "backup").get("backup").asText();
         AtomicBoolean lost = new AtomicBoolean();
         List<ShardCut> shards = SOURCE.getAdmin().getTopology().getShardsList().stream()
-                .map(shard -> ShardCut.newBuilder().setShard(shard.getId()).addAllNodes(shard.getReplicasList()).build())
+                .map(shard -> ShardCut.newBuilder()
+                        .setShard(shard.getId())
+                        .addAllNodes(shard.getReplicasList())
+                        .build())
                 .toList();
 
         BackupManifest manifest = runBackup(id -> {
@@ -295,7 +298,14 @@ class RepositoryBackupTest {
                         BackupCut cut = new BackupCut(client, id, shards)) {
                     ShardCut shard = shards.get(0);
                     for (int node : shard.getNodesList()) {
-                        client.sendBackupQuery(node, 0, cut.createQuery(shard).setAction(CutAction.CUT_ACTION_RELEASE).build(), Duration.ofMinutes(1)).join();
+                        client.sendBackupQuery(
+                                        node,
+                                        0,
+                                        cut.createQuery(shard)
+                                                .setAction(CutAction.CUT_ACTION_RELEASE)
+                                                .build(),
+                                        Duration.ofMinutes(1))
+                                .join();
                     }
                 }
                 changeRows(IntStream.range(0, 100));
@@ -303,7 +313,8 @@ class RepositoryBackupTest {
         });
 
         assertThat(exportRows()).isEqualTo(rows);
-        assertThat(repository.resolve("data").toFile().list()).containsExactlyInAnyOrder(earlierId, manifest.getBackupId());
+        assertThat(repository.resolve("data").toFile().list())
+                .containsExactlyInAnyOrder(earlierId, manifest.getBackupId());
         assertThat(repository.resolve("pending")).isEmptyDirectory();
     }
 

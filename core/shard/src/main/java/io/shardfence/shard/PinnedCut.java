@@ -11,7 +11,6 @@ import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.protocol.wire.WorkProgress;
 import io.shardfence.shard.state.PinnedRows;
 import io.shardfence.shard.state.ShardState;
-import io.shardfence.transfer.Direction;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

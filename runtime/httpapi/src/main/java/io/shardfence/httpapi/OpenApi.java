@@ -2,10 +2,10 @@ package io.shardfence.httpapi;
 
 import static io.shardfence.httpapi.JsonSchemas.createObject;
 
-import io.shardfence.protocol.wire.BackupOperationRequest;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
@@ -76,7 +76,8 @@ public final class OpenApi {
 
     private void addNodeOperation(
             String method, PathTemplate path, String name, List<FieldDescriptor> fields, Descriptor reply) {
-        addOperation(method, path, name, List.of(new Input(describeFields(fields), List.of())), describeResponses(reply));
+        addOperation(
+                method, path, name, List.of(new Input(describeFields(fields), List.of())), describeResponses(reply));
     }
 
     private void addBackupOperation(BackupOperation operation) {
@@ -84,9 +85,14 @@ public final class OpenApi {
                 .map(BackupOperationRequest.getDescriptor()::findFieldByName)
                 .toList();
         Map<String, Object> responses = describeResponses(ErrorReply.getDescriptor());
-        responses.put("200", describeBody("The command's output under --json.", List.of(createObject("type", "object"))));
-        addOperation("POST", operation.getPath(), operation.getOperationId(),
-                List.of(new Input(describeFields(fields), operation.getRequiredFields())), responses);
+        responses.put(
+                "200", describeBody("The command's output under --json.", List.of(createObject("type", "object"))));
+        addOperation(
+                "POST",
+                operation.getPath(),
+                operation.getOperationId(),
+                List.of(new Input(describeFields(fields), operation.getRequiredFields())),
+                responses);
     }
 
     private static Input describeInput(AdminRoute route, boolean hasKinds) {
@@ -110,7 +116,8 @@ public final class OpenApi {
         return properties;
     }
 
-    private void addOperation(String method, PathTemplate path, String name, List<Input> inputs, Map<String, Object> responses) {
+    private void addOperation(
+            String method, PathTemplate path, String name, List<Input> inputs, Map<String, Object> responses) {
         List<Object> parameters = new ArrayList<>();
         Input first = inputs.get(0);
         for (String field : List.copyOf(first.properties().keySet())) {

@@ -1,11 +1,11 @@
 package io.shardfence.backup.repository;
 
-import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.shardfence.protocol.wire.BlobReference;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import net.openhft.hashing.LongHashFunction;
 
 /** The blobs of a file that has yet to be written. */

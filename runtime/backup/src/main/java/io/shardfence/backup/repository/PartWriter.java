@@ -123,7 +123,8 @@ public final class PartWriter {
     private void finishBlock() {
         if (block.getRowsCount() > 0) {
             index.addBlocks(BlobSpan.newBuilder()
-                    .setBlob(file.appendBlob(block.build(), slabs::copyBlob).toBuilder().clearFile())
+                    .setBlob(file.appendBlob(block.build(), slabs::copyBlob).toBuilder()
+                            .clearFile())
                     .setFirstPosition(Positions.hashKey(block.getRows(0).getKey()))
                     .setLastPosition(Positions.hashKey(
                             block.getRows(block.getRowsCount() - 1).getKey())));

@@ -14,12 +14,14 @@ class SlabPoolTest {
         ByteString second = pool.copyBlob(createBlob("b"));
         Runnable release = pool.sealSlabs();
         ByteString third = pool.copyBlob(createBlob("c"));
-        assertThat(first.equals(createBlob("a")) && second.equals(createBlob("b"))).isTrue();
+        assertThat(first.equals(createBlob("a")) && second.equals(createBlob("b")))
+                .isTrue();
 
         release.run();
         ByteString fourth = pool.copyBlob(createBlob("d"));
 
-        assertThat(third.equals(createBlob("c")) && fourth.equals(createBlob("d"))).isTrue();
+        assertThat(third.equals(createBlob("c")) && fourth.equals(createBlob("d")))
+                .isTrue();
         assertThat(first.byteAt(0)).isEqualTo((byte) 'd');
     }
 

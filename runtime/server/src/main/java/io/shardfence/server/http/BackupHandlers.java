@@ -38,29 +38,48 @@ final class BackupHandlers {
 
     List<Route> createRoutes() {
         return Stream.of(BackupOperation.values())
-                .map(operation -> new Route("POST", operation.getPath(), Route.Access.OPERATOR, request -> handleRequest(operation, request)))
+                .map(operation -> new Route(
+                        "POST",
+                        operation.getPath(),
+                        Route.Access.OPERATOR,
+                        request -> handleRequest(operation, request)))
                 .toList();
     }
 
     private CompletableFuture<Response> handleRequest(BackupOperation operation, Request request) {
         Map<String, @Nullable Object> fields = request.parseFields();
         fields.values().removeIf(Objects::isNull);
-        BackupOperationRequest parsed = ProtoBinder.STRICT.bindFields(fields, BackupOperationRequest.newBuilder()).build();
+        BackupOperationRequest parsed = ProtoBinder.STRICT
+                .bindFields(fields, BackupOperationRequest.newBuilder())
+                .build();
         checkFields(operation, fields);
         BackupProcess process = BackupProcess.create(operation, parsed, fields.keySet());
         Task task = tasksById.get(parsed.getId());
         if (task == null) {
-            if (tasksById.values().stream().filter(other -> !other.response().isDone()).count() >= MAX_RUNNING_COUNT) {
-                return completedFuture(Response.createError(OUTCOME_STATUS_RETRYABLE, "this node already runs " + MAX_RUNNING_COUNT + " backup operations"));
+            if (tasksById.values().stream()
+                            .filter(other -> !other.response().isDone())
+                            .count()
+                    >= MAX_RUNNING_COUNT) {
+                return completedFuture(Response.createError(
+                        OUTCOME_STATUS_RETRYABLE,
+                        "this node already runs " + MAX_RUNNING_COUNT + " backup operations"));
             }
             task = new Task(process, CompletableFuture.supplyAsync(() -> process.runCommand(clusterFile), executor));
-            tasksById.values().removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT && other.response().isDone());
+            tasksById
+                    .values()
+                    .removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT
+                            && other.response().isDone());
             tasksById.put(parsed.getId(), task);
         } else if (!task.process().equals(process)) {
-            return completedFuture(Response.createError(OUTCOME_STATUS_ID_CONFLICT, "the id was used with other arguments"));
+            return completedFuture(
+                    Response.createError(OUTCOME_STATUS_ID_CONFLICT, "the id was used with other arguments"));
         }
-        Response running = Response.createError(OUTCOME_STATUS_RETRYABLE, "the operation is running; send the same request to this node again");
-        return task.response().copy().completeOnTimeout(running, RequestTimeouts.getTimeoutMs(parsed.getTimeoutMs(), true), TimeUnit.MILLISECONDS);
+        Response running = Response.createError(
+                OUTCOME_STATUS_RETRYABLE, "the operation is running; send the same request to this node again");
+        return task.response()
+                .copy()
+                .completeOnTimeout(
+                        running, RequestTimeouts.getTimeoutMs(parsed.getTimeoutMs(), true), TimeUnit.MILLISECONDS);
     }
 
     private static void checkFields(BackupOperation operation, Map<String, @Nullable Object> fields) {

@@ -29,8 +29,11 @@ record BackupProcess(List<String> arguments) {
     /** {@code presentFields} distinguishes an absent field of {@code request} from an empty one. */
     static BackupProcess create(BackupOperation operation, BackupOperationRequest request, Set<String> presentFields) {
         List<String> arguments = new ArrayList<>(operation.getCommand());
-        for (String name : operation.getFields().stream().filter(presentFields::contains).toList()) {
-            String value = request.getField(BackupOperationRequest.getDescriptor().findFieldByName(name)).toString();
+        for (String name :
+                operation.getFields().stream().filter(presentFields::contains).toList()) {
+            String value = request.getField(
+                            BackupOperationRequest.getDescriptor().findFieldByName(name))
+                    .toString();
             if (value.indexOf('\0') >= 0) {
                 throw new InvalidInputException("field '" + name + "' must not contain U+0000");
             } else if (name.equals("repository") && !value.startsWith("/") && !value.startsWith("s3://")) {
@@ -39,7 +42,8 @@ record BackupProcess(List<String> arguments) {
             switch (name) {
                 case "id", "timeout_ms" -> {}
                 case "max_pause_ms" -> arguments.add("--max-pause=" + value + "ms");
-                case "file" -> arguments.add((operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(value));
+                case "file" ->
+                    arguments.add((operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(value));
                 default -> arguments.add("--" + name.replace('_', '-') + "=" + value);
             }
         }
@@ -52,9 +56,12 @@ record BackupProcess(List<String> arguments) {
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
-                "-Xlog:disable", "-XX:+UseSerialGC", "-Xmn64m",
+                "-Xlog:disable",
+                "-XX:+UseSerialGC",
+                "-Xmn64m",
                 "-Djava.library.path=" + System.getProperty("java.library.path"),
-                "-cp", System.getProperty("java.class.path"),
+                "-cp",
+                System.getProperty("java.class.path"),
                 "io.shardfence.cli.Main"));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -83,7 +90,8 @@ record BackupProcess(List<String> arguments) {
 
     /** An ended operation is never {@code retryable}, because that makes its caller poll. */
     private static Response createFailure(String reason) {
-        return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, "the operation failed, and a new id repeats it: " + reason);
+        return Response.createError(
+                OutcomeStatus.OUTCOME_STATUS_REJECTED, "the operation failed, and a new id repeats it: " + reason);
     }
 
     private static Path resolveFile(String name) {

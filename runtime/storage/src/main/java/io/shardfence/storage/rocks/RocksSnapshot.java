@@ -79,16 +79,20 @@ final class RocksSnapshot implements StoreSnapshot {
         // What is read beyond the end of the page is wasted.
         long readaheadBytes = Math.min(StateDatabase.READAHEAD_BYTES, maxBytes / 2);
         referenceCount.incrementAndGet();
-        context.threads().bulkReaders.submit(() -> runCall(() -> {
-            BulkPage page = new BulkPage(maxBytes, context.tableFiles());
-            StorePage finished = page.finish(visitRows(
-                    checkedRanges, () -> new ReadOptions().setFillCache(false).setReadaheadSize(readaheadBytes), page::addRow));
-            context.threads().runOnLogicThread(() -> {
-                if (!closed) {
-                    onPage.accept(finished);
-                }
-            });
-        }));
+        context.threads()
+                .bulkReaders
+                .submit(() -> runCall(() -> {
+                    BulkPage page = new BulkPage(maxBytes, context.tableFiles());
+                    StorePage finished = page.finish(visitRows(
+                            checkedRanges,
+                            () -> new ReadOptions().setFillCache(false).setReadaheadSize(readaheadBytes),
+                            page::addRow));
+                    context.threads().runOnLogicThread(() -> {
+                        if (!closed) {
+                            onPage.accept(finished);
+                        }
+                    });
+                }));
     }
 
     @Override

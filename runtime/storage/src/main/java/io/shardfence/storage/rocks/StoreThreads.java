@@ -122,8 +122,17 @@ final class StoreThreads {
     /** Discards the queued tasks, runs {@code cancellation}, and waits for the running tasks. */
     void close(Runnable cancellation) {
         closed = true;
-        List<Pool> pools =
-                List.of(writer, readers, pageReaders, bulkReaders, exporters, reclaimer, compactor, renewer, checkpointer, monitor);
+        List<Pool> pools = List.of(
+                writer,
+                readers,
+                pageReaders,
+                bulkReaders,
+                exporters,
+                reclaimer,
+                compactor,
+                renewer,
+                checkpointer,
+                monitor);
         pools.forEach(pool -> pool.executor.shutdownNow());
         cancellation.run();
         try {
