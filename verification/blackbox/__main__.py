@@ -21,6 +21,7 @@ from blackbox.faults.scenarios import (
     SCENARIOS,
     SERVER_COUNTS,
 )
+from blackbox.faults.store_replacements import list_unexpected_replacements
 from blackbox.record import Record, load_record, save_record
 from blackbox.recorder import Recorder
 from blackbox.report import print_report
@@ -81,6 +82,8 @@ def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) ->
         bulk_rate_mib_s = arguments.bulk_rate if arguments.scenario in BULK_SCENARIOS else 0
         repository = arguments.repository or str(directory / "repository")
         Recorder(session, arguments.clients, bulk_rate_mib_s, dense_row_bytes, repository).record_run(inject_faults)
+        replaced_nodes = list_unexpected_replacements(cluster.directory, cluster.allowed_replacements)
+        session.record.add_expectation("corruption", "nodes that replaced undamaged stores", replaced_nodes, [])
         return session.record
 
 

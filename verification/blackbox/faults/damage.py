@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from blackbox.clients.cluster_file import Node
 from blackbox.faults.bit_flips import flip_bits
 from blackbox.faults.injector import Injector
+from blackbox.faults.store_replacements import DAMAGED_STORES_MESSAGE
 from blackbox.workloads.scrubs import begin_scrub, try_finished_scrub
 
 TRANSFER_FLIP_S = 10
@@ -53,6 +54,7 @@ def damage_stored_files(injector: Injector, node: Node) -> None:
     """Lets a scrub find the damage, which the cluster must repair without an operator."""
     session = injector.session
     with injector.record_fault("flipped bits in the stored files of a server", [node]):
+        injector.cluster.allowed_replacements[node.name, DAMAGED_STORES_MESSAGE] += 1
         damage_files(injector, [("stored", node)], STORED_FLIP_S)
         begin_scrub(session)
         injector.wait_until("the end of the scrub", lambda: try_finished_scrub(session) is not None)

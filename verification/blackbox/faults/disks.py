@@ -10,6 +10,7 @@ from pathlib import Path
 
 from blackbox.clients.cluster_file import Node
 from blackbox.faults.injector import Injector
+from blackbox.faults.store_replacements import UNUSABLE_STORES_MESSAGE
 
 FULL_DISK_S = 20  # Longer than the interval between flushes.
 LOG_BLOCKING_TIMEOUT_S = 3
@@ -92,15 +93,17 @@ def corrupt_log(injector: Injector) -> None:
             content = bytearray(path.read_bytes())
             content[injector.random.randrange(len(content) // 2)] ^= 1
             path.write_bytes(content)
+        cluster.allowed_replacements[node.name, UNUSABLE_STORES_MESSAGE] += 1
         old_segments = list_segments(node)
         log_path = cluster.directory / f"{node.name}.log"
         log_length = len(log_path.read_text())
         cluster.start_node(node)
         injector.wait_until(f"{node.name} to listen", lambda: injector.session.api.send_request(node, "/v1/node")[0])
+        log = log_path.read_text()[log_length:]
         injector.session.record.add_expectation(
             "corruption",
-            "message, and old segments in use",
-            ["corrupt" in log_path.read_text()[log_length:], sum(path.exists() for path in old_segments)],
+            "messages, and old segments in use",
+            ["corrupt" in log and UNUSABLE_STORES_MESSAGE in log, sum(path.exists() for path in old_segments)],
             [True, 0],
         )
 

@@ -4,6 +4,7 @@ import random
 import signal
 import socket
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 from blackbox.clients.cli import Cli
@@ -34,6 +35,7 @@ class LocalCluster:
         cli.require_success("init", "--dir", directory, "--base-port", find_base_port(), *shape)
         self.file = ClusterFile(directory / "cluster.yaml")
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.allowed_replacements: Counter[tuple[str, str]] = Counter()
 
     def get_running_nodes(self, role: str | None = None) -> list[Node]:
         return [node for node in self.file.nodes if node.name in self.processes and role in (None, node.role)]

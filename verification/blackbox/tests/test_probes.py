@@ -3,6 +3,7 @@
 import random
 import tempfile
 import unittest
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 from unittest.mock import MagicMock, patch
@@ -11,6 +12,7 @@ from blackbox.checks.verdict import find_violations
 from blackbox.clients.cli import CliResult
 from blackbox.clients.cluster_file import Node
 from blackbox.faults import disks
+from blackbox.faults.store_replacements import UNUSABLE_STORES_MESSAGE, list_unexpected_replacements
 from blackbox.record import Backup, Operation, Record
 from blackbox.workloads import interruptions
 from blackbox.workloads.backups import BackupOperator
@@ -77,7 +79,7 @@ class ProbesTest(unittest.TestCase):
         for message, keeps_log, is_broken in [("corrupt", False, False), ("", False, True), ("corrupt", True, True)]:
 
             def start_node(_: Node) -> None:
-                log_path.write_text(message)
+                log_path.write_text(message + UNUSABLE_STORES_MESSAGE)
                 if not keeps_log:
                     segment.unlink()
 
@@ -86,6 +88,12 @@ class ProbesTest(unittest.TestCase):
             self.injector.cluster.start_node.side_effect = start_node
             disks.corrupt_log(self.injector)
             self.assert_verdict("corruption", is_broken)
+
+    def test_reports_node_that_replaces_undamaged_stores(self) -> None:
+        for name in ("server-1", "server-2"):
+            (self.directory / f"{name}.log").write_text(UNUSABLE_STORES_MESSAGE)
+        allowed = Counter([("server-1", UNUSABLE_STORES_MESSAGE)])
+        self.assertEqual(list_unexpected_replacements(self.directory, allowed), ["server-2"])
 
     def test_reports_refused_write_after_handover(self) -> None:
         self.cleanup.enter_context(patch.object(disks, "move_to_tmpfs", return_value=self.directory))

@@ -104,6 +104,7 @@ final class BenchRun {
                     "idle_server_rss_mib", ProcessMemory.readMaxResidentMib(processes.findPids(NodeEntry.Role.SERVER)));
             History history = recordHistory(file, processes);
             processes.checkNodesAlive();
+            processes.checkStoresKept();
             figures.put(
                     "final_server_rss_mib",
                     ProcessMemory.readMaxResidentMib(processes.findPids(NodeEntry.Role.SERVER)));

@@ -83,6 +83,17 @@ final class ClusterProcesses implements AutoCloseable {
         });
     }
 
+    /** Throws if a node has restarted itself with empty stores, which keeps its process id. No fault here damages a file. */
+    void checkStoresKept() {
+        for (LocalNode node : LocalCluster.open(directory).getNodes()) {
+            for (String line : OperatingSystem.readLines(node.logFile())) {
+                if (line.contains(" StoreReplacement - ")) {
+                    throw new BenchException(node.entry().name() + " replaced its stores: " + line);
+                }
+            }
+        }
+    }
+
     void killNode(String name) {
         Objects.requireNonNull(processes.remove(name)).destroyForcibly();
     }
