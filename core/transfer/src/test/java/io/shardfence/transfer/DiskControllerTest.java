@@ -77,6 +77,16 @@ class DiskControllerTest {
     }
 
     @Test
+    void writesGoOnWhileTheLatencyOfLogSyncsRisesWithoutEnd() {
+        sliceBytes = Long.MAX_VALUE;
+        scheduler.repeat(1, () -> pacer.recordLogSync(10_000 + 50 * scheduler.getNowMs()));
+        scheduler.runFor(60_000);
+
+        assertThat(measureMibPerSecond()).isGreaterThanOrEqualTo(15);
+        assertThat(pacer.getDiskCutCount()).isPositive();
+    }
+
+    @Test
     void rateFollowsADiskThatBecomesSlow() {
         sliceBytes = 60 << 20;
         scheduler.runFor(10_000);
