@@ -20,13 +20,13 @@ final class Balancer {
     private static final double SERVER_QUEUE_GROWTH_FACTOR = 1.5;
 
     private static final int MAX_RUN_COUNT = 65_536;
-    /** Small moves between one pair of shards share their directives, reports and log entries. Eight bursts fill the
+    /** Small moves between one pair of shards share their directives, reports and log entries. Five bursts fill the
      * default slots. */
-    private static final int MAX_BURST_MOVE_COUNT = 31;
+    private static final int MAX_BURST_MOVE_COUNT = 50;
 
     private static final long MAX_BURST_BYTES = 4 << 20;
     /** Between ticks the balancer waits for this fraction of the slots, so that bursts do not shrink to single moves. */
-    private static final int MIN_FREE_SLOT_DIVISOR = 8;
+    private static final int MIN_FREE_SLOT_DIVISOR = 5;
 
     private final LeaderContext context;
     private final MoveOpener opener;
