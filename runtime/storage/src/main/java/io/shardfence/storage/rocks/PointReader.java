@@ -29,6 +29,9 @@ final class PointReader {
     private static final int MAX_LOGIC_THREAD_KEY_COUNT =
             Runtime.getRuntime().availableProcessors() > 2 ? 8 : Integer.MAX_VALUE;
 
+    /** Waking a reader costs about as much as a cached lookup. */
+    private static final int MIN_KEYS_PER_READER = 3;
+
     private static final byte[] EMPTY_BUFFER = new byte[0];
 
     private final StateDatabase database;
@@ -86,7 +89,11 @@ final class PointReader {
         pendingKeys.clear();
         queuedKeyCount.addAndGet(keys.size());
         AtomicInteger nextIndex = new AtomicInteger();
-        for (int count = Math.min(keys.size(), StoreThreads.READER_THREAD_COUNT); count > 0; count--) {
+        for (int count = Math.min(
+                        (keys.size() + MIN_KEYS_PER_READER - 1) / MIN_KEYS_PER_READER,
+                        StoreThreads.READER_THREAD_COUNT);
+                count > 0;
+                count--) {
             threads.readers.submit(() -> {
                 for (int index = nextIndex.getAndIncrement();
                         index < keys.size();
