@@ -67,6 +67,8 @@ final class BackgroundMonitor {
 
     private volatile long requestedBytesPerSecond = DEFAULT_BYTES_PER_SECOND;
     private volatile DiskUsage usage = new DiskUsage(0, 0, 0, 0, 0);
+    private volatile int maxPrefixCount;
+    private int appliedPrefixCount;
     private int levelMultiplier = MIN_LEVEL_MULTIPLIER;
     private volatile long upperLevelBytes;
     private volatile boolean throttling;
@@ -87,7 +89,9 @@ final class BackgroundMonitor {
         requestedBytesPerSecond = bytesPerSecond;
     }
 
-    void recordWrite(long byteCount) {
+    /** Only the writer thread calls it. */
+    void recordWrite(long byteCount, int prefixCount) {
+        maxPrefixCount = Math.max(maxPrefixCount, prefixCount);
         writtenByteCount.addAndGet(byteCount);
     }
 
@@ -149,6 +153,7 @@ final class BackgroundMonitor {
         setDiskNearlyFull(
                 errors.isDiskFull() || freeBytes + Math.min(transientBytes, reserveBytes / 2) < requiredBytes);
         long spareBytes = freeBytes + transientBytes + upperLevelBytes - reserveBytes;
+        adaptBaseLevel();
         adaptLevelMultiplier(liveBytes - upperLevelBytes, spareBytes);
         long level0CompactionBytes =
                 getLevelBytes(statistics, 0) + getLevelBytes(statistics, rocks.getLongProperty("rocksdb.base-level"));
@@ -202,10 +207,23 @@ final class BackgroundMonitor {
             return;
         }
         levelMultiplier = multiplier;
+        setOption("max_bytes_for_level_multiplier", multiplier);
+    }
+
+    private void adaptBaseLevel() {
+        int prefixCount = maxPrefixCount;
+        long byteCount = database.sizes.getBaseLevelBytes(prefixCount);
+        if (byteCount != database.sizes.getBaseLevelBytes(appliedPrefixCount)) {
+            appliedPrefixCount = prefixCount;
+            setOption("max_bytes_for_level_base", byteCount);
+        }
+    }
+
+    private void setOption(String name, long value) {
         try {
             // The typed setter throws on every value.
-            database.rocks.setOptions(MutableColumnFamilyOptions.parse("max_bytes_for_level_multiplier=" + multiplier)
-                    .build());
+            database.rocks.setOptions(
+                    MutableColumnFamilyOptions.parse(name + "=" + value).build());
         } catch (RocksDBException e) {
             // The option applies before RocksDB saves it to a file, which nothing reads.
             LOG.warn("cannot save the options of {}: {}", database.directory, e.getMessage());

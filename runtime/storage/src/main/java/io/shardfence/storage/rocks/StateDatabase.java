@@ -45,12 +45,7 @@ final class StateDatabase {
     static final int LAST_LEVEL = 6;
     static final long READAHEAD_BYTES = 512 << 10;
 
-    /** Level 0 is compacted at this many full memtables, or this many bytes, or this many files of any size. */
-    private static final int LEVEL0_MEMTABLE_COUNT = 4;
-
-    /** Also the size of the base level. Ingestions wait for a compaction of the two, so it must be short. */
-    private static final long MAX_LEVEL0_BYTES = 32 << 20;
-
+    /** Level 0 is compacted at {@link StoreSizes#getBaseLevelBytes}, or at this many files of any size. */
     private static final int LEVEL0_FILE_COUNT = 10;
     /** A negative level skips entropy coding, which is a third of the cost of exporting incompressible rows. */
     private static final int ZSTD_LEVEL = -1;
@@ -242,7 +237,7 @@ final class StateDatabase {
     private void configureCompaction(Options options) {
         options.setLevelCompactionDynamicLevelBytes(true)
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
-                .setMaxBytesForLevelBase(Math.min(MAX_LEVEL0_BYTES, LEVEL0_MEMTABLE_COUNT * sizes.getMemtableBytes()))
+                .setMaxBytesForLevelBase(sizes.getBaseLevelBytes(0))
                 .setTargetFileSizeBase(sizes.getTableFileBytes())
                 .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes());
         setThreadCounts(options);

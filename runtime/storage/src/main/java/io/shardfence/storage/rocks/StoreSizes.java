@@ -17,6 +17,20 @@ record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
     /** Above the size of a compaction of level 0 on a disk that is short of space. */
     private static final int RESERVED_MEMTABLE_COUNT = 16;
 
+    private static final long MIN_BASE_LEVEL_BYTES = 32 * MIB;
+    private static final long BASE_LEVEL_BYTES_PER_PREFIX = 2 * MIB;
+    private static final int MAX_BASE_LEVEL_MEMTABLE_COUNT = 4;
+
+    /**
+     * Also the size at which level 0 is compacted. Ingestions wait for that compaction, so it must be short. But it writes,
+     * syncs and later unlinks a few files for each of {@code prefixCount} table prefixes, and each delays the log's syncs.
+     */
+    long getBaseLevelBytes(int prefixCount) {
+        return Math.min(
+                MAX_BASE_LEVEL_MEMTABLE_COUNT * getMemtableBytes(),
+                Math.max(MIN_BASE_LEVEL_BYTES, Integer.highestOneBit(prefixCount) * BASE_LEVEL_BYTES_PER_PREFIX));
+    }
+
     /** Committed batches that wait for the writer. */
     long getOverlayBytes() {
         return Math.min(Math.min(memoryBudgetBytes / 16, diskCapacityBytes / 128), 64 * MIB);

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -181,7 +182,7 @@ final class StoreWriter {
             }
             views.recordPoints(points);
             addPoints(batch, points);
-            monitor.recordWrite(batch.getDataSize());
+            monitor.recordWrite(batch.getDataSize(), countTablePrefixes(points));
             retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
         }
     }
@@ -190,6 +191,19 @@ final class StoreWriter {
         while (monitor.isCompactionBehind()) {
             flusher.waitBriefly();
         }
+    }
+
+    private static int countTablePrefixes(List<Write.Point> sortedPoints) {
+        int count = 0;
+        for (int index = 0; index < sortedPoints.size(); index++) {
+            if (index == 0
+                    || !StoreSnapshot.haveSameTablePrefix(
+                            sortedPoints.get(index - 1).key(),
+                            sortedPoints.get(index).key())) {
+                count++;
+            }
+        }
+        return count;
     }
 
     private void addPoints(WriteBatch batch, List<Write.Point> sortedPoints) throws RocksDBException {
