@@ -87,7 +87,9 @@ final class EventLoopScheduler implements Scheduler {
         queue.add(task);
         if (!turnRequested && !stopped) {
             turnRequested = true;
-            eventLoop.execute(turn);
+            // An executed task would precede the clients' input and the timers of this poll, which would then need a
+            // second flush.
+            schedule(0, turn);
         }
     }
 
