@@ -29,15 +29,15 @@ final class Balancer {
     private static final int MIN_FREE_SLOT_DIVISOR = 5;
 
     /** A search that finds nothing still visits every shard, so a large cluster repeats it less often. */
-private static final int IDLE_SHARDS_SEARCHED_PER_MS = 4;
+    private static final int IDLE_SHARDS_SEARCHED_PER_MS = 4;
 
-private final LeaderContext context;
+    private final LeaderContext context;
     private final MoveOpener opener;
     private final ShardLoads loads;
     private final KeptCopies keptCopies;
     private final ChunkRepair repair;
     private final TimeSlice slice;
- private long nextSearchMs = Long.MIN_VALUE;
+    private long nextSearchMs = Long.MIN_VALUE;
     private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
     /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
     private final Long2IntLinkedOpenHashMap lastChunkByPair = new Long2IntLinkedOpenHashMap();
@@ -68,7 +68,10 @@ private final LeaderContext context;
             repair.openMoves(isWindowOpen);
         }
         int minFreeCount = fillsEverySlot ? 1 : Math.max(1, opener.getMaxSlotCount() / MIN_FREE_SLOT_DIVISOR);
-        if (opener.getFreeSlotCount() < minFreeCount || !isWindowOpen || loads.awaitsWeights() || context.getNowMs() < nextSearchMs) {
+        if (opener.getFreeSlotCount() < minFreeCount
+                || !isWindowOpen
+                || loads.awaitsWeights()
+                || context.getNowMs() < nextSearchMs) {
             return;
         }
         ServerTraffic queued = new ServerTraffic(context);
@@ -87,7 +90,8 @@ private final LeaderContext context;
             fillSlots(queued, maxQueuedLoad, minFreeCount);
         }
         if (opener.getSlotCount("") == 0 && !context.state().copies.hasBalancerCopy()) {
-            nextSearchMs = context.getNowMs() + context.state().getTopology().getShardsCount() / IDLE_SHARDS_SEARCHED_PER_MS;
+            nextSearchMs =
+                    context.getNowMs() + context.state().getTopology().getShardsCount() / IDLE_SHARDS_SEARCHED_PER_MS;
         }
     }
 

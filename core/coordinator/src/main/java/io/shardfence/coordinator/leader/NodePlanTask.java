@@ -89,8 +89,7 @@ final class NodePlanTask implements QueryTask {
                         after.getShardsList().stream()
                                 .filter(planner::canRebalance)
                                 .toList(),
-                        Map.of(),
-                        Set.of())
+                        ReplicaPlan.Backlog.EMPTY.copy())
                 .forEach(draft -> after.setShards(draft.getId(), draft));
         return describePlan(snapshot.topology(), after.build(), rowBytesByShard)
                 .addAllBlockers(

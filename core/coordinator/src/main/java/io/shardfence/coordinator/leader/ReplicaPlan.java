@@ -49,16 +49,22 @@ final class ReplicaPlan {
      *
      * @param targetsByShard the optional moves that have not begun
      * @param fullServers did not get the room that a forecast promised, so only their present room counts
+     * @param examinedServers gain from no exchange of replicas
      */
-    record Backlog(Map<Integer, List<Integer>> targetsByShard, Set<Integer> fullServers) {
-        static final Backlog EMPTY = new Backlog(Map.of(), Set.of());
+    record Backlog(Map<Integer, List<Integer>> targetsByShard, Set<Integer> fullServers, Set<Integer> examinedServers) {
+        static final Backlog EMPTY = new Backlog(Map.of(), Set.of(), Set.of());
+
+        Backlog copy() {
+            return new Backlog(
+                    new TreeMap<>(targetsByShard), new TreeSet<>(fullServers), new TreeSet<>(examinedServers));
+        }
     }
 
     /** {@code idleMs} is the time for which nothing has moved although it could. */
     ReplicaPlan(PlacementSnapshot snapshot, Inputs inputs, Backlog earlier, long idleMs) {
         this.snapshot = snapshot;
         this.inputs = inputs;
-        backlog = new Backlog(new TreeMap<>(earlier.targetsByShard()), new TreeSet<>(earlier.fullServers()));
+        backlog = earlier.copy();
         planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
         List<ShardInfo> shards =
                 inputs.ledShards().stream().map(snapshot.topology()::getShards).toList();
@@ -126,7 +132,7 @@ final class ReplicaPlan {
     }
 
     private void planOptionalChanges(List<ShardInfo> shards, Backlog earlier, long idleMs) {
-        List<ShardInfo> drafts = planner.draftMoves(shards, earlier.targetsByShard(), earlier.fullServers());
+        List<ShardInfo> drafts = planner.draftMoves(shards, backlog);
         weights = planner.getForecast().fitShares();
         backlog.targetsByShard().clear();
         // The balancer has not yet seen the shares that a new draft brings.

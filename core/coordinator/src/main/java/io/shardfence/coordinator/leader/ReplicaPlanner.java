@@ -136,12 +136,13 @@ final class ReplicaPlanner {
     /**
      * Returns those of {@code shards} that should move for spread or evenness, with their final targets, so that no replica is
      * copied to a server that passes it on. A target may have room only once the shards have their new shares, unless it is one
-     * of {@code fullServers}. The drafts begin from {@code earlierTargets}, because chunks have already moved for those.
+     * of the backlog's full servers. The drafts begin from its targets, because chunks have already moved for those.
      */
-    List<ShardInfo> draftMoves(
-            List<ShardInfo> shards, Map<Integer, List<Integer>> earlierTargets, Set<Integer> fullServers) {
+    List<ShardInfo> draftMoves(List<ShardInfo> shards, ReplicaPlan.Backlog backlog) {
+        Set<Integer> fullServers = backlog.fullServers();
         List<ShardInfo> drafts = new ArrayList<>();
-        shards.forEach(shard -> drafts.add(resumeDraft(shard, earlierTargets.get(shard.getId()))));
+        shards.forEach(
+                shard -> drafts.add(resumeDraft(shard, backlog.targetsByShard().get(shard.getId()))));
         boolean hasImproved = true;
         for (int round = 0; round < MAX_DRAFT_ROUND_COUNT && hasImproved; round++) {
             forecast.fitShares();
@@ -152,7 +153,7 @@ final class ReplicaPlanner {
                 hasImproved = true;
             }
         }
-        swapReplicas(shards, drafts, fullServers);
+        swapReplicas(shards, drafts, backlog);
         List<ShardInfo> changed = new ArrayList<>();
         for (int index = 0; index < shards.size(); index++) {
             ShardInfo shard = shards.get(index);
@@ -177,14 +178,18 @@ final class ReplicaPlanner {
         return forecast;
     }
 
-    private void swapReplicas(List<ShardInfo> shards, List<ShardInfo> drafts, Set<Integer> fullServers) {
+    private void swapReplicas(List<ShardInfo> shards, List<ShardInfo> drafts, ReplicaPlan.Backlog backlog) {
         ReplicaSwaps swaps = new ReplicaSwaps(
-                forecast, candidates.servers(), snapshot.topology().getShardsCount(), (draft, source, destination) -> {
+                forecast,
+                candidates.servers(),
+                backlog.examinedServers(),
+                snapshot.topology().getShardsCount(),
+                (draft, source, destination) -> {
                     ShardInfo shard = snapshot.topology().getShards(draft.getId());
                     List<Integer> replicas = draft.getTargetReplicasList();
                     return !shard.hasPlannedMove()
                             && !draft.hasPlannedMove()
-                            && !fullServers.contains(destination)
+                            && !backlog.fullServers().contains(destination)
                             && getSharingCost(replicas, source, destination) <= getSharingCost(replicas, source, source)
                             && hasRoom(shard, destination, DiskSpace.BALANCE_LIMIT);
                 });

@@ -229,6 +229,8 @@ final class ReplicaRepair {
     /** Other servers or disks call for another final placement. */
     private ReplicaPlan.Backlog getValidBacklog(PlacementSnapshot snapshot) {
         return finishedPlan != null
+                        && finishedPlan.getTopology().getShardsCount()
+                                == snapshot.topology().getShardsCount()
                         && finishedPlan
                                 .getTopology()
                                 .getNodesList()
@@ -261,7 +263,8 @@ final class ReplicaRepair {
         }
         finishedPlan = plan;
         postponedInputs = null;
-        expiryMs = plan.hasLackedRoom()
+        expiryMs = !plan.getBacklog().equals(earlier)
+                        || plan.hasLackedRoom()
                         || plan.hasDeferredChange()
                         || !plan.getChanges().isEmpty()
                 ? context.getNowMs() + PLAN_LIFETIME_MS

@@ -38,6 +38,7 @@ final class ReplicaSwaps {
     private final FullnessForecast forecast;
     private final List<Integer> servers;
     private final MoveFilter filter;
+    private final Set<Integer> examinedServers;
     private int remainingTrialCount;
 
     interface MoveFilter {
@@ -55,10 +56,17 @@ final class ReplicaSwaps {
         }
     }
 
-    ReplicaSwaps(FullnessForecast forecast, List<Integer> servers, int shardCount, MoveFilter filter) {
+    /** Skips {@code examinedServers}, and adds the one on which it spends its last trials in vain, so that the next plan continues the search. */
+    ReplicaSwaps(
+            FullnessForecast forecast,
+            List<Integer> servers,
+            Set<Integer> examinedServers,
+            int shardCount,
+            MoveFilter filter) {
         this.forecast = forecast;
         this.servers = servers;
         this.filter = filter;
+        this.examinedServers = examinedServers;
         remainingTrialCount = Math.min(MAX_TRIAL_COUNT, TRIAL_BUDGET / Math.max(1, shardCount));
     }
 
@@ -76,15 +84,20 @@ final class ReplicaSwaps {
             if (Math.abs(deviation) <= MAX_DEVIATION || remainingTrialCount <= 0) {
                 break;
             }
+            if (examinedServers.contains(server)) {
+                continue;
+            }
             for (Swap swap : listSwaps(
                     server, sortServers(other -> deviation * getDeviation.applyAsDouble(other)), shardsByServer)) {
-                if (remainingTrialCount-- > 0
-                        && computeCost(swap)
-                                < presentCost
-                                        - Math.max(
-                                                MIN_GAIN, MIN_GAIN_SHARE * (Math.abs(deviation) - IGNORED_DEVIATION))) {
+                remainingTrialCount--;
+                if (computeCost(swap)
+                        < presentCost
+                                - Math.max(MIN_GAIN, MIN_GAIN_SHARE * (Math.abs(deviation) - IGNORED_DEVIATION))) {
                     return Optional.of(swap);
                 }
+            }
+            if (remainingTrialCount <= 0) {
+                examinedServers.add(server);
             }
         }
         return Optional.empty();
@@ -103,7 +116,7 @@ final class ReplicaSwaps {
                     .forEach(shard -> otherShards.forEach(
                             otherShard -> swaps.add(new Swap(shard, server, otherShard, otherServer))));
         }
-        return swaps;
+        return swaps.subList(0, Math.min(swaps.size(), MAX_TRIALS_PER_SERVER));
     }
 
     /** Shards on the same servers are equivalent, so only one of them is listed. */
