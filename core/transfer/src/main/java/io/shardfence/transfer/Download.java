@@ -172,13 +172,16 @@ final class Download {
         }
     }
 
-    /** A pair of machines can be much slower than either, so a file that queues behind others tries a shorter queue. */
+    /** A pair of machines can be much slower than either, so a file with a long wait tries a shorter one. */
     private void leaveBusySource() {
-        int otherCount = downloads.countWaitingDownloads(getSource()) - 1;
-        if (otherCount <= 0 || buffer.getByteCount() > 0 || sources.nodes.size() == 1) {
+        double backlogUs = downloads.estimateBacklogUs(getSource(), 0);
+        if (backlogUs < WATCH_INTERVAL_MS * 1000 || !hasPieceToRequest() || sources.nodes.size() == 1) {
             return;
         }
-        if (sources.advance(source -> isUsable(source) && downloads.countWaitingDownloads(source) < otherCount)) {
+        long missingBytes = byteCount - appendedByteCount;
+        if (sources.advance(source -> isUsable(source)
+                && sources.getReadableByteCount(source) >= sources.getReadableByteCount(getSource())
+                && downloads.estimateBacklogUs(source, missingBytes) < backlogUs / 2)) {
             context.hitProbe(TransferProbe.FETCH_LEFT_BUSY_SOURCE);
             clearBuffer();
         }
@@ -190,7 +193,7 @@ final class Download {
         buffer = new PieceBuffer(downloads.getWindow(getSource()));
     }
 
-    private long getUnrequestedByteCount() {
+    long getUnrequestedByteCount() {
         return Math.min(byteCount, sources.getReadableByteCount(getSource()))
                 - appendedByteCount
                 - buffer.getByteCount();

@@ -81,11 +81,13 @@ final class Downloads {
         return getPeer(peer).window;
     }
 
-    /** Returns how many downloads compete for the window of {@code source}. */
-    int countWaitingDownloads(int source) {
-        return (int) downloads.values().stream()
+    /** Returns how long {@code source} needs for the bytes that wait for its window, and {@code extraBytes}. */
+    double estimateBacklogUs(int source, long extraBytes) {
+        long byteCount = downloads.values().stream()
                 .filter(download -> download.getSource() == source && download.hasPieceToRequest())
-                .count();
+                .mapToLong(Download::getUnrequestedByteCount)
+                .sum();
+        return getWindow(source).estimateDurationUs(byteCount + extraBytes);
     }
 
     int getMaxPieceBytes() {

@@ -74,6 +74,10 @@ final class PeerWindow {
         nextRequestUs = Math.max(nextRequestUs, request.getSendTimeUs()) + (long) spacingUs;
     }
 
+    double estimateDurationUs(long byteCount) {
+        return smoothedRoundTripUs * (double) byteCount / windowBytes;
+    }
+
     long getTimeoutMs() {
         return MIN_TIMEOUT_MS + (long) (3 * smoothedRoundTripUs / 1000);
     }
