@@ -19,7 +19,7 @@ final class DiskRateController {
     private static final int HISTORY_INTERVAL_COUNT = 300;
 
     /** The share of a saturated disk's throughput that bulk I/O keeps. */
-    private static final double CUT_FACTOR = 0.8;
+    private static final double CUT_FACTOR = 0.85;
 
     /** The rate doubles within this time after a cut: slowly at first, where the limit was, and then ever faster. */
     private static final double DOUBLING_TIME_MS = 20_000;

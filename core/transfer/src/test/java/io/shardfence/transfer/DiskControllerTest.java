@@ -72,7 +72,7 @@ class DiskControllerTest {
         sliceBytes = Long.MAX_VALUE;
         scheduler.repeat(10, () -> pacer.recordLogSync(scheduler.getNowMs() % 3_000 > 2_600 ? 80_000 : 500));
         scheduler.runFor(29_000);
-        assertThat(pacer.disk.writes.bucket.getRate()).isBetween(390.0 * (1 << 20), 420.0 * (1 << 20));
+        assertThat(pacer.disk.writes.bucket.getRate()).isBetween(415.0 * (1 << 20), 445.0 * (1 << 20));
         assertThat(pacer.disk.reads.bucket.getRate()).isInfinite();
     }
 

@@ -80,12 +80,14 @@ final class Balancer {
             queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
         }
         slice.restart();
- int initialFreeCount = opener.getFreeSlotCount();
+        int initialFreeCount = opener.getFreeSlotCount();
         long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
 
         fillSlots(queued, maxQueuedLoad, minFreeCount);
         // Each call begins at the lowest limit, so it may not end before it has opened a move.
- while (opener.getFreeSlotCount() >= minFreeCount && queued.getMaxLoad() >= maxQueuedLoad && (opener.getFreeSlotCount() == initialFreeCount || slice.hasTimeLeft())) {
+        while (opener.getFreeSlotCount() >= minFreeCount
+                && queued.getMaxLoad() >= maxQueuedLoad
+                && (opener.getFreeSlotCount() == initialFreeCount || slice.hasTimeLeft())) {
             maxQueuedLoad = (long) (maxQueuedLoad * SERVER_QUEUE_GROWTH_FACTOR);
             fillSlots(queued, maxQueuedLoad, minFreeCount);
         }
