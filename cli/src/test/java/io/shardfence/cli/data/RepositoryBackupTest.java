@@ -319,6 +319,30 @@ class RepositoryBackupTest {
     }
 
     @Test
+    void backupHasTheRowsOfItsCutAfterEveryReplicaRestarts() throws Exception {
+        runOnRepository(0, "backup");
+        changeRows(IntStream.range(0, 200));
+        Map<String, Map<String, String>> rowsByBackup = new TreeMap<>();
+        List<String> servers = List.of("server-1", "server-2", "server-3");
+
+        BackupManifest manifest = runBackup(id -> {
+            rowsByBackup.put(id, new TreeMap<>(rows));
+            if (rowsByBackup.size() == 1) {
+                servers.forEach(SOURCE::killNode);
+                for (String server : servers) {
+                    SOURCE.getLocalCluster().startNode(server);
+                }
+                waitUntil(
+                        "every replica is usable",
+                        () -> SOURCE.getAdmin().checkHealth().getOk());
+                changeRows(IntStream.range(0, 100));
+            }
+        });
+
+        assertThat(exportRows()).isEqualTo(rowsByBackup.get(manifest.getBackupId()));
+    }
+
+    @Test
     void holdOfAKilledBackupIsReleasedByTheCoordinator() {
         SOURCE.getAdmin()
                 .stop(
