@@ -65,12 +65,18 @@ public final class ReplicaPlacement {
 
     /** Places a new shard on {@code replicaCount} of the {@code candidates}, and prefers servers that share few shards. */
     public List<Integer> placeShard(int replicaCount, Collection<Integer> candidates) {
+        return placeShard(replicaCount, candidates, UNSCATTERED_REPLICA_COUNT);
+    }
+
+    private List<Integer> placeShard(int replicaCount, Collection<Integer> candidates, int unscatteredCount) {
         List<Integer> replicas = new ArrayList<>();
         while (replicas.size() < replicaCount) {
             replicas.add(chooseServer(
                             replicas,
                             candidates,
-                            server -> isScattered(server, candidates.size()) ? countSharedShards(replicas, server) : 0)
+                            server -> isScattered(server, candidates.size(), unscatteredCount)
+                                    ? countSharedShards(replicas, server)
+                                    : 0)
                     .orElseThrow(() -> new IllegalArgumentException(
                             replicaCount + " replicas need as many servers, but there are " + candidates.size())));
         }
@@ -81,8 +87,12 @@ public final class ReplicaPlacement {
 
     /** Places the shards of a new cluster, whose leaders then need no rebalancing. */
     public List<List<Integer>> placeShards(int shardCount, int replicaCount, Collection<Integer> candidates) {
+        // The last shards are the scattered ones, because the first may hold all chunks at first.
+        int unscatteredCount = Math.max(
+                UNSCATTERED_REPLICA_COUNT,
+                shardCount * replicaCount / Math.max(1, candidates.size()) - candidates.size() / 2);
         List<List<Integer>> placements = IntStream.range(0, shardCount)
-                .mapToObj(shard -> placeShard(replicaCount, candidates))
+                .mapToObj(shard -> placeShard(replicaCount, candidates, unscatteredCount))
                 .toList();
         List<List<Integer>> previous = List.of();
         while (!placements.equals(previous)) {
@@ -214,8 +224,8 @@ public final class ReplicaPlacement {
      * Each scattered replica brings two new peers, until all servers are peers. Further replicas share the first ones' peers
      * again, because an event loop sends one message to each busy peer in each turn.
      */
-    private boolean isScattered(int server, int serverCount) {
-        int scatteredCount = replicaCounts.get(server) - UNSCATTERED_REPLICA_COUNT;
+    private boolean isScattered(int server, int serverCount, int unscatteredCount) {
+        int scatteredCount = replicaCounts.get(server) - unscatteredCount;
         return scatteredCount >= 0 && scatteredCount < serverCount / 2;
     }
 

@@ -72,6 +72,12 @@ class ReplicaPlacementTest {
                     .flatMap(List::stream)
                     .filter(peer -> peer != server)
                     .collect(Collectors.groupingBy(peer -> peer, Collectors.counting()));
+            assertThat(placements.stream()
+                            .limit(100)
+                            .filter(replicas -> replicas.contains(server))
+                            .flatMap(List::stream)
+                            .distinct())
+                    .hasSizeLessThanOrEqualTo(5);
             assertThat(sharedCounts).hasSizeGreaterThanOrEqualTo(10);
             assertThat(sharedCounts.values()).filteredOn(count -> count > 4).hasSizeLessThanOrEqualTo(4);
         }
