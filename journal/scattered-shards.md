@@ -21,3 +21,5 @@ Scattering has a cost. Two simultaneous failures halt a shard only if the server
 the pairs for at most one more source in use. So a server's first three replicas are placed as before, and further ones go to the servers that share the fewest shards. That also keeps the layouts of the `dense` workloads comparable between versions.
 
 Existing clusters are not scattered afterwards, since that would copy most of their rows.
+
+Scattering also [costs packets](peak-writes.md), so at most one replica for every two servers of the cluster is scattered on each server.

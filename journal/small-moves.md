@@ -74,3 +74,10 @@ The third round, of b268b1f4, lost 314 CPU-seconds in 200 s. All three are well 
 
 Every first `archive` run on a new virtual machine lost much time, and the later ones less. The loss may thus be the host's page faults for memory that is touched for the first time. That would penalize
 whichever build runs first (0.4.0, in the third round) or uses more memory. This is not verified, and neither is a regression after the tuning run excluded. Discard one round before measuring again.
+
+## Version 0.5.0
+
+[peak-writes.md](peak-writes.md) has the runs. A burst's [page reads return together](point-reads.md#pages), and with that, bursts of 50 cost less than those of 31. Between ticks only whole bursts open,
+and they open in the log entry that commits their predecessors.
+
+Not built: freezing a tiny chunk as its move opens would save two of its shard commits. But users would then wait for a recipient that has not yet shown that it accepts rows, and no pacing could apply.
