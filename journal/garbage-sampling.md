@@ -35,3 +35,11 @@ One real server on a tmpfs of 1,000 MiB with rows of 1 KiB, single runs at a loa
 
 **Plain deletes did not reproduce the fault, and are now freed later.** RocksDB weighs tombstones by the mean value size, and e40c0ae lifted all pacing at 16 files in level 0, which is
 the likely reason for its speed. Doubling the rate gained nothing measurable. In the log of that run, about half of the time goes to the upper levels, which each call compacts again.
+
+## Two threads and faster unlinks
+
+The log showed one thread compacting, and the unlinks some seconds behind it. Manual compactions now use two threads, and their inputs are unlinked at 256 MiB/s. The two were not measured apart.
+On three idle machines with four cores, 90% of the 745 MiB case was back 4.4 to 4.7 s after deletes, and 10.1, 10.4 and 13.2 s after overwrites.
+
+Three quarters of 12 GiB took 850 s to delete, at 11,000 a second, because each `DEL` reads its row. 90% was back 53 to 68 s later. Ten seconds would need 1.2 GiB/s of reads and 300 MiB/s of
+writes beside the users. A pass that begins during the deletes is partly wasted, since the same files gain garbage again.

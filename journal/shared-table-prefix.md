@@ -49,3 +49,18 @@ The small base level adds a level. Under 20 MiB/s of overwrites for 90 s it wrot
 
 The store's pacing also lost a cliff: at 16 files in level 0 it used to lift the limit, and now every two files beyond 12 double it. That was not measured by itself.
 A debt deadline of 60 s instead of 20 left 3 GiB of debt after those overwrites instead of 0.5, so it is 40 s, with a floor of five times the write rate instead of three.
+
+### Removing the wait failed
+
+The guess was that the few files that land in level 0 would move down without being rewritten. Single runs of `StateStoreBenchmark move` on a busy machine:
+
+| Version | Files that reached the last level | MiB flushed and compacted |
+|---|---|---|
+| No wait, with a flush every 13 s | 180 to 189 of 192 | 100 to 225 |
+| No wait, with a flush every five files (two runs) | 0 of 128 | 6,094 and 6,341 |
+| The wait, with that compaction at twice the ingestions' rate and normal priority from its start (chosen) | 128 of 128 | 225, in 22 s where 20.5 is the least |
+
+The first row nearly got the change released. Once two ingested files are in level 0, their own compaction spans the copies, and never lets up.
+
+The old rate applied only while an ingestion waited. On one-core servers, which ingest a file every 1.5 s, the compaction then outlasted the wait: one server put 12 of about 40 files into
+level 0, and an abort took 25.6 s to free its space. Afterwards 1 or 2 of 326 files missed the last level.

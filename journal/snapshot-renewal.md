@@ -25,3 +25,14 @@ The copies go under reserved keys of the same database. A second database would 
 - The noted keys have at most 32 MiB. Beyond that the two snapshots are compared over the whole range, as they are over a tombstone's or an ingested file's range. That comparison is not paced.
 - A copied row is on the disk twice until compaction drops the original. Deleting half of a shard during its backup would so have filled a nearly full disk. A renewal that does not fit
   is therefore given up, and that reader keeps its snapshot, and pins all ranges, until it ends.
+
+## On real processes
+
+One server with three shards and 745 MiB. A slowed `snapshot` reads one shard, and three quarters of all rows are overwritten with one byte within 10 s.
+
+| Disk | Result |
+|---|---|
+| Large (one run, busy machine) | 90% of the other shards' garbage was back after 18.5 s, with the reader still open |
+| 1,000 MiB (three runs) | Little or nothing was back after 60 s. The reader's own 185 MiB of changed rows do not fit twice, so this is presumably the case that is given up. No write was refused, and the snapshots ended normally. |
+
+With 821 MiB on that small disk and half of the rows deleted during their own snapshot, no `SET` was refused, and 90% was back 12 to 16 s after it ended (three runs).

@@ -122,3 +122,19 @@ The effect of the wait, and of the 6 s over which the backlog goes, on write p99
 - **A file that was ingested into a deleted range could vanish in a crash,** also in e40c0ae, because the durable record still listed the range. Replay repaired that. Now that a replica
   reports a copy without a flush, the store flushes the record first.
 - **`lowerThreadPoolCPUPriority` had no effect in a node that runs as root.** Each listener call attaches the thread to the JVM, which sets its priority back.
+
+## What donors compacted during a rebalance
+
+RocksDB's log on six machines with half of `dense`, at 98269c03:
+
+| Work | Cause | Change |
+|---|---|---|
+| Splits and fast unlinks between commits | The store inferred moves from exports and range deletions, which a follower sees only at commits. By reading. | Each replica reports its open moves. |
+| Unlinks at a sixth of the backlog a second | Reaching the limit of deferral released everything. | Only the excess is due, within 20 s. |
+| 15 to 35 MiB/s of garbage compaction, far into the next phase | One call could not be interrupted. Each rewrites about 250 MiB of upper levels, however small its range. | It is cancelled when moves begin, and needs a range of 12 MiB. |
+| 20 to 25 MiB/s, also when stopped | Ordinary compaction of 2.2 MiB/s of writes | None |
+
+In one later run, the sampled donor started no compaction of its own during the rebalance. The effect on write p99 is unknown: it had doubled for the stopped cluster in between. The work after the moves remains, at 0.5 to 1 GiB for 2 GiB moved.
+
+**Obsolete files could stay for ever,** which one hung test showed. If a point read or a size estimate holds the last reference to a file list, RocksDB does not look for obsolete files until
+the next flush. With an estimate running, that happened in 23 of 30 deletions. The monitor now makes it look. RocksDB also keeps a file until all older compactions have ended, so those get the rate of reclamation.

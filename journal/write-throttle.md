@@ -23,3 +23,5 @@ Only the chosen ones were built, and they were measured together.
 
 The same machines loaded 12 GiB in 1,705 s, at 7.2 MiB/s, and their counters showed no `OVERLOADED`, `UNAVAILABLE` or `UNKNOWN`. That is one run, as root. At the samples, level 0 of the slowest
 server had 12 to 15 files, so the priority did most of the work there.
+
+Loading was not found slower than in 0.2.0. On three servers with four cores, 4 GiB took 95 and 73 s, against 93 s in one run of dbdb1c3. Compaction then goes on for about 20 s, which `bench` waits for.
