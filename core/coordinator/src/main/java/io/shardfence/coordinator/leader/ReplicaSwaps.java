@@ -78,7 +78,7 @@ final class ReplicaSwaps {
                 .forEach(server -> shardsByServer
                         .computeIfAbsent(server, added -> new ArrayList<>())
                         .add(shard)));
-        double presentCost = sumDeviations(deviations);
+        double presentCost = computeNorm(deviations);
         for (int server : sortServers(candidate -> -Math.abs(getDeviation.applyAsDouble(candidate)))) {
             double deviation = getDeviation.applyAsDouble(server);
             if (Math.abs(deviation) <= MAX_DEVIATION || remainingTrialCount <= 0) {
@@ -132,15 +132,14 @@ final class ReplicaSwaps {
     private double computeCost(Swap swap) {
         List<Swap> moves = List.of(swap, swap.getReverse());
         moves.forEach(move -> forecast.setReplicas(move.shard().getId(), move.getTargets()));
-        double cost = sumDeviations(forecast.computeDeviations(servers));
+        double cost = computeNorm(forecast.computeDeviations(servers));
         moves.forEach(
                 move -> forecast.setReplicas(move.shard().getId(), move.shard().getTargetReplicasList()));
         return cost;
     }
 
-    private static double sumDeviations(Map<Integer, Double> deviations) {
-        return deviations.values().stream()
-                .mapToDouble(deviation -> Math.max(0, Math.abs(deviation) - IGNORED_DEVIATION))
-                .sum();
+    /** The Euclidean norm, so that dividing one large deviation among several servers is a gain. */
+private static double computeNorm(Map<Integer, Double> deviations) {
+        return Math.sqrt(deviations.values().stream().mapToDouble(deviation -> Math.pow(Math.max(0, Math.abs(deviation) - IGNORED_DEVIATION), 2)).sum());
     }
 }
