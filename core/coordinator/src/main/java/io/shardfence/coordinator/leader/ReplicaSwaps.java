@@ -139,7 +139,9 @@ final class ReplicaSwaps {
     }
 
     /** The Euclidean norm, so that dividing one large deviation among several servers is a gain. */
-private static double computeNorm(Map<Integer, Double> deviations) {
-        return Math.sqrt(deviations.values().stream().mapToDouble(deviation -> Math.pow(Math.max(0, Math.abs(deviation) - IGNORED_DEVIATION), 2)).sum());
+    private static double computeNorm(Map<Integer, Double> deviations) {
+        return Math.sqrt(deviations.values().stream()
+                .mapToDouble(deviation -> Math.pow(Math.max(0, Math.abs(deviation) - IGNORED_DEVIATION), 2))
+                .sum());
     }
 }

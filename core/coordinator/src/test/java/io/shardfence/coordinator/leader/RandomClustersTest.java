@@ -74,7 +74,9 @@ class RandomClustersTest {
 
     /** Two unequal servers hosted the same shards, and each exchange only divided their deviation among more servers. */
     @Test
-    void unequalServersStopSharingAllShards() { runGrowth(createRandom(566)); }
+    void unequalServersStopSharingAllShards() {
+        runGrowth(createRandom(566));
+    }
 
     private static Random createRandom(int seed) {
         return new Random(seed * 0x9E3779B97F4A7C15L);

@@ -54,7 +54,7 @@ function describeActivity(status) {
   const hasReplicaWork = status.pending_replica_work.length > 0;
   if (status.moves_in_flight > 0 && !status.idle_reason) return `Moving chunks${hasReplicaWork ? '; replica moves are pending' : ''}`;
   if (hasReplicaWork) return 'Replica moves are pending';
-  // `balanced` ignores a dead server until its repair begins.
+  // `balanced` ignores a dead server that has no replica left.
   const hasReason = status.idle_reason && !(status.balanced && assessAvailability(status).severity !== 'ok');
   return `No chunk is moving${hasReason ? `: ${status.idle_reason}` : ''}`;
 }
