@@ -57,3 +57,37 @@ With aircompressor, one run on a busy machine with data in memory: 4 servers, a 
 | Restore into 3 servers and 5 shards, killed and run again | 11.6 s | 30.1 s for the same from snapshot files |
 
 Every backup was exported and equalled the model. A full 8 MiB repository gave exit 75 and was left with exactly its earlier bytes.
+
+## On separate machines
+
+docs/backup.md has the setup and the present figures. These are single runs, not alternated, so only large differences count.
+
+| Full backup of 8 GiB from six servers | Time | Write p99 before, ms | During | Young collections on an uploading server |
+|---|---|---|---|---|
+| Pages of 1 MiB through the block cache | 74 s | 23 | 45 | Not logged |
+| Bulk pages of 4 MiB: readahead, no cache, low priority, delays reported to the pacer | Void: two backups overlapped | | | 12 to 25 ms, about twice a second; heap of 880 MiB |
+| Bulk pages of 2 MiB, and pending files in reused arrays of 4 MiB | 73 s | 24 | 31 | 5 to 13 ms, about once a second; heap of 440 MiB |
+
+The wrong guess was that direct reads of 16 KiB limit the rate. They do not: an incremental backup scans the same 8 GiB in 19 s. So the limit lies after the scan.
+It is not the repository's capacity either, since `curl` with 24 connections writes twice as fast. An upload has two files in flight and writes its progress
+between them; three of six shards were still uploading when the others had ended. More files in flight is the next thing to try.
+
+The check of the three backups with faults: each of 64 writers is sequential and owns its keys, so a restored cluster must equal a prefix of each writer's log.
+The latest send in those prefixes must precede the earliest acknowledgement after them. All 8.1 million rows matched each time, and that interval was 29 to 35 ms.
+
+A restore stored about 2.1 GB on each server, which wrote 10.1 to 11.8 GB. So ingestion would save four fifths, not the half that is estimated above. It is still not built.
+Letting each replica build its own files from the repository would be simplest, but reads the repository three times, which caps it below today's rate here. Ingesting
+straight into owned ranges would leave the replicas different after `restore --abandon`. What remains is a staged copy whose donor is the repository.
+
+## A lost cut
+
+A cut is in memory. If no replica has it any longer, the command discards the backup and takes a new cut, up to three in all. A durable cut would save the
+repeated upload, but its pinned rows would then outlive restarts. The first test killed all servers and expected a new cut, but the backup had the rows of the old one.
+By reading: the command's periodic `RETAIN` reaches a restarted replica before it replays the cut's entry, so it pins again. Now one test accepts either cut
+after restarts and requires that cut's rows, and another releases the cut on every replica.
+
+## HTTP routes
+
+A backup runs for hours and a request for 30 s, so the caller polls by repeating its id. The node runs the ordinary command in a child process. In the node's own JVM, a `verify`
+would put its allocations and threads beside the event loop. Credentials and the key come from the node's environment, so a request cannot choose an S3 endpoint, and files are
+confined to one configured directory, so an export cannot replace a node's files.
