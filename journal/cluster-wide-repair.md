@@ -49,7 +49,7 @@ Those first four still wait until it recovers, falls silent or is removed.
 
 ## Planning time
 
-A plan now runs in steps of 8,192 examined servers, one step a tick, and makes fresh forecasts for at most 8 replicas. These are CPU times in ms of the leader's thread, with real coordinators, 999 fake servers at 76%, and a busy machine.
+Plans have since moved to [another thread](final-placement.md). In 0.4.0 a plan ran in steps of 8,192 examined servers, one step a tick, and makes fresh forecasts for at most 8 replicas. These are CPU times in ms of the leader's thread, with real coordinators, 999 fake servers at 76%, and a busy machine.
 
 | Part of a tick | One dead server: p99, maximum | A lost zone: p99, maximum |
 |---|---|---|

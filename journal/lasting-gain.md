@@ -47,4 +47,4 @@ counts of 4 and 2, and the shares followed that passing state, from 100 chunks t
 frees room that another lacks. That gave 1.13, and with the [limit on spreading](cluster-wide-repair.md#spread), 1.06.
 
 Over 2,000 seeds the mixed clusters gave 1.35, and all settled. In seed 1485 a fake server's replicas exceeded its disk by 8%. That did not recur after the next changes to the
-planner, which were made for other reasons, so its cause is not established.
+planner, which were made for other reasons, and [its cause](final-placement.md#faults-found) was found later.

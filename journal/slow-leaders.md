@@ -25,7 +25,14 @@ Real runs had three servers, with nftables dropping 10% of the leader's outgoing
 | **Peers publish the least threshold of all links** | 7, 8, 9 and 10 s. They had used the link with the best median, which was often the lossy one, and that switched the probes off. |
 
 After the handover each second's slowest write fell from 120-760 ms to 6-24 ms. Syncs of 100 ms were found in 5 s. In 30 simulated runs of ten minutes for each condition of `FailureDetectionScenario`
-(quiet, busy, overloaded, lossy WAN), no process judged itself slow. Delay was tested only in the simulator.
+(quiet, busy, overloaded, lossy WAN), no process judged itself slow.
+
+## On separate machines
+
+Twelve servers ran 0.4.0, and eight probes wrote through healthy routers. With 10% loss on one server, no write took over 60 ms from 9 s after its start, among 71,720. With 100 ms of delay on a second one that took 6 s.
+Clients of the slow server's own router stay slow.
+
+Probes began only once every link had lost a heartbeat, and 1 of 200 simulated runs took over 10 s. They now begin at half of the links: the longest of 200 took 9.5 s, and 4 instead of 18 took over 8 s.
 
 ## Not covered
 
