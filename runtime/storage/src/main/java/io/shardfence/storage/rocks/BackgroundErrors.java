@@ -109,8 +109,20 @@ final class BackgroundErrors {
             }
             diskFullTimeNs = System.nanoTime();
         } else if (!reportCorruption(error)) {
-            throw error;
+            if (!isDamageInUnusedFile(error)) {
+                throw error;
+            }
+            LOG.warn("a flush or compaction will be retried: {}", error.getMessage());
         }
+    }
+
+    /** RocksDB checks a new table file before it uses it, and keeps the memtable or the input files if that fails. */
+    private boolean isDamageInUnusedFile(RocksDBException error) {
+        Matcher name = TABLE_FILE_NAME.matcher(String.valueOf(error.getMessage()));
+        return StateDatabase.isCorruption(error.getStatus())
+                && name.find()
+                && database.get().getLiveFilesMetaData().stream()
+                        .noneMatch(file -> file.fileName().equals(name.group()));
     }
 
     /** Returns false if {@code error} is not damage in a table file, or if nobody listens for that. */

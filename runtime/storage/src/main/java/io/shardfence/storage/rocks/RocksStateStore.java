@@ -299,6 +299,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         return database;
     }
 
+    BackgroundErrors getErrors() {
+        return errors;
+    }
+
     private void startReclamation(long intervalMs) {
         ManualCompactions compactions = new ManualCompactions(database, errors, monitor);
         Reclaimer reclaimer =

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.protocol.env.DamagedKeysException;
@@ -187,6 +188,26 @@ class RocksStateStoreTest {
         assertThat(isDamage)
                 .accepts("While pread offset 8192 len 20480: state/000008.sst: Input/output error")
                 .rejects("While open a file for random read: state/000008.sst: Too many open files");
+    }
+
+    @Test
+    void damagedOutputOfAFlushOrCompactionDoesNotStopTheStore() {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(1, 10);
+            driver.flush();
+            StateDatabase database = driver.store.getDatabase();
+            BackgroundErrors errors = driver.store.getErrors();
+
+            assertThatCode(() -> errors.handleError(createCorruption(directory.resolve("state/999999.sst"))))
+                    .doesNotThrowAnyException();
+            assertThatThrownBy(() -> errors.handleError(createCorruption(database.listTables().get(0).path())))
+                    .isInstanceOf(RocksDBException.class);
+        }
+    }
+
+    private static RocksDBException createCorruption(Path table) {
+        return new RocksDBException(
+                new Status(Status.Code.Corruption, Status.SubCode.None, "block checksum mismatch in " + table));
     }
 
     @Test
