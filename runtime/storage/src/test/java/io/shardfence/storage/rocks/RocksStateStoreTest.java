@@ -200,7 +200,8 @@ class RocksStateStoreTest {
 
             assertThatCode(() -> errors.handleError(createCorruption(directory.resolve("state/999999.sst"))))
                     .doesNotThrowAnyException();
-            assertThatThrownBy(() -> errors.handleError(createCorruption(database.listTables().get(0).path())))
+            assertThatThrownBy(() -> errors.handleError(
+                            createCorruption(database.listTables().get(0).path())))
                     .isInstanceOf(RocksDBException.class);
         }
     }
