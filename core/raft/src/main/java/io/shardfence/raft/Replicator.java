@@ -95,11 +95,11 @@ final class Replicator {
     }
 
     boolean isCaughtUp() {
-        return recoveryComplete
-                && isResponsive()
-                && !progress.getBehind()
-                && !progress.hasRebuild()
-                && (keepsPace || matchIndex >= group.state.commitIndex);
+        return hasCurrentLog() && !progress.getBehind() && !progress.hasRebuild();
+    }
+
+    boolean hasCurrentLog() {
+        return recoveryComplete && isResponsive() && (keepsPace || matchIndex >= group.state.commitIndex);
     }
 
     boolean isReadHung() {

@@ -4,7 +4,9 @@ package io.shardfence.storage;
 public final class StorageException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final boolean corruption;
+    private static final String CORRUPTION_REMEDY = ". The data directory is corrupt: move it aside and start the node again, and it will copy its replicas from the other nodes";
+
+private final boolean corruption;
 
     public StorageException(String message) {
         this(message, false);
@@ -30,11 +32,15 @@ public final class StorageException extends RuntimeException {
         return failure instanceof StorageException e ? e : new StorageException(message, failure);
     }
 
+    /** Returns the message without the operator's remedy, for a node that repairs itself. */
+    public static String describeProblem(Throwable corruption) {
+        return String.valueOf(corruption.getMessage()).replace(CORRUPTION_REMEDY, "");
+    }
+
     /** Returns the error for stored data that cannot be trusted, with the remedy. */
     public static StorageException forCorruption(String problem) {
         return new StorageException(
-                problem + ". The data directory is corrupt: move it aside and start the node"
-                        + " again, and it will copy its replicas from the other nodes",
+                problem + CORRUPTION_REMEDY,
                 true);
     }
 }

@@ -34,8 +34,13 @@ record GroupCondition(
                 : 0;
     }
 
+    /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. */
     int getSpareCount() {
-        return getUsableCount() - Groups.getQuorumSize(listVoters().size());
+        int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
+        int rebuildingCount = (int) members.stream()
+                .filter(GroupCondition::isRebuildingVoter)
+                .count();
+        return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
     }
 
     boolean hasUnusableMember() {
@@ -96,6 +101,11 @@ record GroupCondition(
                                         member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
                 .count();
         return usableCount >= Groups.getQuorumSize(futureVoters.size());
+    }
+
+    /** Returns whether the member acknowledges writes while it receives a snapshot. */
+    static boolean isRebuildingVoter(MemberHealth member) {
+        return member.getVoter() && member.getAcknowledgesWrites() && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
     }
 
     private static boolean isUsable(MemberHealth member) {

@@ -23,7 +23,10 @@ import java.util.stream.IntStream;
 
 /** Reads the {@link SamplerServer} on each of the servers' hosts. */
 public final class SamplerClient implements SampleSource {
-    private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
+    /** Each probe takes about a second. */
+ private static final int MAX_PROBED_DISK_COUNT = 12;
+
+ private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
     private static final int UPLOAD_COUNT = 6;
     private static final int UPLOAD_BLOCK_BYTES = 1 << 20;
@@ -58,8 +61,8 @@ public final class SamplerClient implements SampleSource {
     @Override
     public Limits measureLimits() {
         DoubleStream.Builder diskRates = DoubleStream.builder();
-        for (String address : addresses) {
-            awaitReply(address, readSamples(address));
+        for (String address : addresses.subList(0, Math.min(addresses.size(), MAX_PROBED_DISK_COUNT))) {
+ awaitReply(address, readSamples(address));
             diskRates.add(awaitReply(
                     address, sendRequest(address, SamplerServer.DISK_RATE_PATH, new TypeReference<Double>() {})));
         }
