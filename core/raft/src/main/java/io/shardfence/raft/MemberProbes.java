@@ -65,8 +65,10 @@ final class MemberProbes {
                         replicator == null
                                 ? group.snapshotReceiver.describeRebuild()
                                 : replicator.getProgress().getRebuild());
- member.setAcknowledgesWrites(replicator != null && replicator.isRecoveryComplete() && (requiredIndex > 0 ? getDurableIndex(node) >= requiredIndex : replicator.hasCurrentLog()));
- }
+                member.setAcknowledgesWrites(replicator != null
+                        && replicator.isRecoveryComplete()
+                        && (requiredIndex > 0 ? getDurableIndex(node) >= requiredIndex : replicator.hasCurrentLog()));
+            }
             health.addMembers(member);
         }
         return health.build();

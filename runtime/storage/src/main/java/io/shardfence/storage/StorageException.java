@@ -4,9 +4,10 @@ package io.shardfence.storage;
 public final class StorageException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private static final String CORRUPTION_REMEDY = ". The data directory is corrupt: move it aside and start the node again, and it will copy its replicas from the other nodes";
+    private static final String CORRUPTION_REMEDY =
+            ". The data directory is corrupt: move it aside and start the node again, and it will copy its replicas from the other nodes";
 
-private final boolean corruption;
+    private final boolean corruption;
 
     public StorageException(String message) {
         this(message, false);
@@ -39,8 +40,6 @@ private final boolean corruption;
 
     /** Returns the error for stored data that cannot be trusted, with the remedy. */
     public static StorageException forCorruption(String problem) {
-        return new StorageException(
-                problem + CORRUPTION_REMEDY,
-                true);
+        return new StorageException(problem + CORRUPTION_REMEDY, true);
     }
 }

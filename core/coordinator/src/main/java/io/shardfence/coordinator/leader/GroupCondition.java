@@ -37,9 +37,8 @@ record GroupCondition(
     /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. */
     int getSpareCount() {
         int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
-        int rebuildingCount = (int) members.stream()
-                .filter(GroupCondition::isRebuildingVoter)
-                .count();
+        int rebuildingCount =
+                (int) members.stream().filter(GroupCondition::isRebuildingVoter).count();
         return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
     }
 
@@ -105,7 +104,9 @@ record GroupCondition(
 
     /** Returns whether the member acknowledges writes while it receives a snapshot. */
     static boolean isRebuildingVoter(MemberHealth member) {
-        return member.getVoter() && member.getAcknowledgesWrites() && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
+        return member.getVoter()
+                && member.getAcknowledgesWrites()
+                && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
     }
 
     private static boolean isUsable(MemberHealth member) {

@@ -196,7 +196,8 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
         List<MemberHealth> voters =
                 health.getMembersList().stream().filter(MemberHealth::getVoter).toList();
         long responsiveCount = voters.stream()
-                .filter(voter -> RESPONSIVE_STATES.contains(voter.getState()) || GroupCondition.isRebuildingVoter(voter))
+                .filter(voter ->
+                        RESPONSIVE_STATES.contains(voter.getState()) || GroupCondition.isRebuildingVoter(voter))
                 .count();
         String outage = null;
         if (responsiveCount < Groups.getQuorumSize(voters.size())) {

@@ -269,7 +269,10 @@ class SegmentedLogStoreTest {
     private void assertCorrupt(int segmentBytes, String problem) {
         assertThatThrownBy(() -> openStore(segmentBytes))
                 .isInstanceOf(StorageException.class)
-                .hasMessageContainingAll(problem, "move it aside").satisfies(error -> assertThat(StorageException.describeProblem(error)).contains(problem).doesNotContain("move it aside"));
+                .hasMessageContainingAll(problem, "move it aside")
+                .satisfies(error -> assertThat(StorageException.describeProblem(error))
+                        .contains(problem)
+                        .doesNotContain("move it aside"));
     }
 
     private static void flipBit(Path path, int offset) throws IOException {

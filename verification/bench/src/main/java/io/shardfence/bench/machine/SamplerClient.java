@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 /** Reads the {@link SamplerServer} on each of the servers' hosts. */
 public final class SamplerClient implements SampleSource {
     /** Each probe takes about a second. */
- private static final int MAX_PROBED_DISK_COUNT = 12;
+    private static final int MAX_PROBED_DISK_COUNT = 12;
 
- private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
     private static final int UPLOAD_COUNT = 6;
     private static final int UPLOAD_BLOCK_BYTES = 1 << 20;
@@ -62,7 +62,7 @@ public final class SamplerClient implements SampleSource {
     public Limits measureLimits() {
         DoubleStream.Builder diskRates = DoubleStream.builder();
         for (String address : addresses.subList(0, Math.min(addresses.size(), MAX_PROBED_DISK_COUNT))) {
- awaitReply(address, readSamples(address));
+            awaitReply(address, readSamples(address));
             diskRates.add(awaitReply(
                     address, sendRequest(address, SamplerServer.DISK_RATE_PATH, new TypeReference<Double>() {})));
         }
