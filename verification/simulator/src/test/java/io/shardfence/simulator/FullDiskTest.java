@@ -118,11 +118,14 @@ class FullDiskTest {
     void donorNeedsNoDiskSpaceForItsTableFiles() {
         startClusterWithCapacity(8 * CAPACITY_BYTES);
         writeRows(OPERATION_KIND_SET, ROWS_PER_DISK);
-        FakeTableFiles files =
-                cluster.findShardLeader(0).orElseThrow().getStateStore().getTableFiles();
+        List<FakeTableFiles> donorFiles = getReplicas(0).stream()
+                .map(node -> node.getStateStore().getTableFiles())
+                .toList();
         beginReshard();
-        simulation.waitUntil("the donor exported a file", () -> !files.listIds().isEmpty());
-        files.setLacksSpace(true);
+        simulation.waitUntil(
+                "the donor exported a file",
+                () -> donorFiles.stream().anyMatch(files -> !files.listIds().isEmpty()));
+        donorFiles.forEach(files -> files.setLacksSpace(true));
 
         waitForCommit();
     }
