@@ -35,3 +35,8 @@ The retry now truncates the file at the write's offset, and so gets new blocks. 
 ## Wrong guess
 
 The first version looked for offers among the group's members. An empty replica knows none, so `damaged/` was deleted only where the log alone could rebuild it.
+
+## Two gaps that the review found
+
+An offer stayed valid until its peer restarted, so a server that waited long for one group could delete its store after both peers of another were damaged. `IntactCopiesTest` reproduced that.
+An offer now lasts 15 s, and is renewed every 5. A replica that had only fallen behind the log discarded its rows without asking its source to read its own; it now asks, at the cost of that read.

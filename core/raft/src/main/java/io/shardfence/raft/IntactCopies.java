@@ -12,9 +12,16 @@ final class IntactCopies {
     /** Recovery from an empty disk needs a group of three. */
     private static final int MIN_PEER_COUNT = 2;
 
+    /** A peer may be damaged while this node waits for its other groups. Renewals keep the peer's verification in force. */
+    private static final long RENEWAL_INTERVAL_MS = 5_000;
+
+    private static final long OFFER_LIFETIME_MS = 3 * RENEWAL_INTERVAL_MS;
+
     private final RaftGroup group;
     private final HostContext host;
-    private final Map<Integer, Long> incarnationsAtOffer = new TreeMap<>();
+    private final Map<Integer, Offer> offers = new TreeMap<>();
+
+    private record Offer(long incarnation, long timeMs) {}
 
     IntactCopies(RaftGroup group, HostContext host) {
         this.group = group;
@@ -22,21 +29,19 @@ final class IntactCopies {
     }
 
     void recordOffer(int peer) {
-        incarnationsAtOffer.put(peer, group.getIncarnation(peer));
+        offers.put(peer, new Offer(group.getIncarnation(peer), host.getNowMs()));
     }
 
     void clearOffers() {
-        incarnationsAtOffer.clear();
+        offers.clear();
     }
 
-    /** A peer that has restarted since its offer may have another disk. */
-    boolean hasOffered(int peer) {
-        Long incarnation = incarnationsAtOffer.get(peer);
-        return incarnation != null && incarnation == group.getIncarnation(peer);
+    boolean needsOffer(int peer) {
+        return !hasOfferedWithin(peer, RENEWAL_INTERVAL_MS);
     }
 
     boolean hasAnyCopy() {
-        return incarnationsAtOffer.keySet().stream().anyMatch(this::hasCopyOn)
+        return offers.keySet().stream().anyMatch(this::hasCopyOn)
                 || (group.recovery.hasAppliedRecoveredLog() && !group.snapshotReceiver.needsSnapshot());
     }
 
@@ -47,7 +52,15 @@ final class IntactCopies {
         return peers.size() >= MIN_PEER_COUNT && peers.stream().allMatch(this::hasCopyOn);
     }
 
+    /** A peer that has restarted since its offer may have another disk. */
+    private boolean hasOfferedWithin(int peer, long durationMs) {
+        Offer offer = offers.get(peer);
+        return offer != null
+                && offer.incarnation == group.getIncarnation(peer)
+                && host.getNowMs() - offer.timeMs < durationMs;
+    }
+
     private boolean hasCopyOn(int peer) {
-        return hasOffered(peer) && host.peers.isAlive(peer) && !host.peers.isDiskHung(peer);
+        return hasOfferedWithin(peer, OFFER_LIFETIME_MS) && host.peers.isAlive(peer) && !host.peers.isDiskHung(peer);
     }
 }

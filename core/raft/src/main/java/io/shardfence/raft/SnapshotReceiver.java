@@ -246,7 +246,7 @@ final class SnapshotReceiver {
                 .limit(needsLeader ? 1 : nodes.size())
                 .distinct()
                 .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
-                .filter(node -> !group.intactCopies.hasOffered(node))
+                .filter(group.intactCopies::needsOffer)
                 .toList();
         if (!sources.isEmpty()) {
             phase = Phase.REQUESTING;
@@ -281,10 +281,17 @@ final class SnapshotReceiver {
                             .setTransferId(record.getTransferId())
                             .setOpen(RaftSnapshotOpen.newBuilder()
                                     .setRequiredIndex(getRequiredIndex())
-                                    .setRequiresVerifiedSource(group.applier.isDamaged() || host.storeDamaged)
+                                    .setRequiresVerifiedSource(mayHoldLastCopy())
                                     .setRequiresRecoveredSource(host.storeDamaged)
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
+    }
+
+    /** The rows that this replica is about to discard may be damaged on the others. */
+    private boolean mayHoldLastCopy() {
+        return host.storeDamaged
+                || group.applier.isDamaged()
+                || (group.applier.hasState() && getReason() != RebuildReason.REBUILD_REASON_EMPTY_REPLICA);
     }
 
     private void onOffer(RaftSnapshotReply offer) {

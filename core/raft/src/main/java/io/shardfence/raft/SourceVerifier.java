@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Reads a group's whole state once, before a damaged replica discards its own for it. Damage here makes this replica
+ * Reads a group's whole state once, before another replica discards its own for it. Damage here makes this replica
  * unusable too, so both keep their rows. See journal/damaged-replicas.md.
  */
 final class SourceVerifier {

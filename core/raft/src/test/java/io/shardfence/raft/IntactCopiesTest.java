@@ -36,6 +36,19 @@ class IntactCopiesTest {
     }
 
     @Test
+    void offersExpireOnceTheirPeersAreDamagedToo() {
+        damageStore(2);
+        cluster.waitUntil(() -> canDiscardStore(2));
+        cluster.scheduler.runFor(60_000);
+        assertThat(canDiscardStore(2)).isTrue();
+        damageStore(1);
+        damageStore(3);
+        cluster.scheduler.runFor(15_000);
+        assertThat(canDiscardStore(2)).isFalse();
+        assertThat(cluster.getNode(2).host.hasIntactCopy(TestCluster.GROUP)).isFalse();
+    }
+
+    @Test
     void deposedLeaderDoesNotStandInForKeptStoresThatHaveLaterWrites() {
         TestCluster lagging = SnapshotTest.createWithLaggingNode();
         lagging.restartNode(3);

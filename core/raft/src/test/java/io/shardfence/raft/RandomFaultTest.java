@@ -1,10 +1,11 @@
 package io.shardfence.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,8 +45,13 @@ class RandomFaultTest {
     void findsLostEntryWithoutRecoveryRule() {
         RaftOptions options = TestCluster.TINY_OPTIONS.withRecoveryRules(RecoveryTest.TRUSTING_RULES);
 
-        assertThatThrownBy(() -> LongStream.range(0, 500).forEach(seed -> new RandomFaultRun(seed, options).run()))
-                .hasMessageFindingMatch("applied command|first applied|disagree|both|contradicts|stale read");
+        // The missing rule can also stall a run, which shows no lost entry.
+        assertThat(LongStream.range(0, 500)
+                        .mapToObj(seed -> String.valueOf(catchThrowable(() -> new RandomFaultRun(seed, options).run())))
+                        .filter(Pattern.compile("applied command|first applied|disagree|both|contradicts|stale read")
+                                .asPredicate())
+                        .findFirst())
+                .isPresent();
     }
 
     @Test

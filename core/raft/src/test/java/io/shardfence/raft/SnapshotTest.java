@@ -53,14 +53,35 @@ class SnapshotTest {
         assertThat(cluster.getNode(1).stateStore.getOpenSnapshotCount()).isZero();
     }
 
+    @Test
+    void laggingReplicaDiscardsItsRowsOnlyForAVerifiedSource() {
+        TestCluster cluster = createWithLaggingNode();
+        List<RaftMessage> requests = cluster.recordMessages(
+                (sender, receiver, message) -> message.getSnapshotRequest().hasOpen());
+        cluster.restartNode(3);
+        cluster.waitForConvergence(GROUP);
+        cluster.crashNode(3);
+        long lastIndex = cluster.getNode(1).getLastIndex(GROUP);
+        while (cluster.getReplica(1).log.getBaseIndex() <= lastIndex
+                || cluster.getReplica(2).log.getBaseIndex() <= lastIndex) {
+            cluster.commitCommands(50);
+        }
+        requests.clear();
+        cluster.restartNode(3);
+        cluster.waitForConvergence(GROUP);
+        assertThat(requests)
+                .isNotEmpty()
+                .allMatch(message -> message.getSnapshotRequest().getOpen().getRequiresVerifiedSource());
+    }
+
     /** The machine checks its rows against its summary whenever it is opened. */
     @Test
     void survivesCrashAtEveryMomentOfTransferAndInstallation() {
         int startCountWithoutState = 0;
         for (int delayMs = 0; delayMs < 60; delayMs++) {
             TestCluster cluster = createWithLaggingNode();
-            List<RaftMessage> replies =
-                    cluster.recordMessages((sender, receiver, message) -> message.hasSnapshotReply());
+            List<RaftMessage> replies = cluster.recordMessages((sender, receiver, message) ->
+                    message.hasSnapshotReply() && !message.getSnapshotReply().getEnded());
             cluster.restartNode(3);
             cluster.waitUntil(() -> !replies.isEmpty());
             cluster.scheduler.runFor(delayMs);
