@@ -41,7 +41,7 @@ final class StoreReplacement {
     /** For stores on which the node cannot run. It returns only if earlier ones are still kept, which shows a dead disk. */
     void replaceUnusableStores(Throwable corruption) {
         if (!hasKeptStores()) {
-            LOG.error("{}", StorageException.describeProblem(corruption));
+            LOG.error("a store is corrupt: {}", StorageException.describeProblem(corruption));
             LOG.warn("no operator is needed: the node moves its stores to {} and restarts", stores.getKeptPath());
             restartWithEmptyStores(true);
         }
