@@ -1,6 +1,6 @@
 # Review of the changes from 0.4.0 to 0.5.0
 
-An independent review, by a model that wrote none of the code, of 98269c03 to 07973046. It read the changes to the product and to existing tests. Not read: `split.pml`, most new test files, and the placement
+An independent review, by a model that wrote none of the code, of 98269c03 to a6391a2d. It read the changes to the product and to existing tests. Not read: `split.pml`, most new test files, and the placement
 planner's arithmetic. The fixes below have had no second review.
 
 ## Faults found and fixed
@@ -11,7 +11,7 @@ planner's arithmetic. The fixes below have had no second review.
 | **`damaged/` could be deleted although it held the last copies.** A leader is paused, the other two commit more and then both replace their stores, and the deposed leader offers its snapshot. | In a scripted run the offer counted as an intact copy. | No offer is requested until the recovery has enough answers. | `IntactCopiesTest.deposedLeader…` |
 | **A flipped bit in a table file that RocksDB had just written cost the whole store.** Its check of the new file failed, and the error named no live file. | Once in `dense-damage`, seed 1, where the cause is inferred from the log. With a thread that damages each new file, 12 of 12 stores failed. | 0 of 12: the flush is repeated. | `RocksStateStoreTest.damagedOutput…`, which passes the error directly, because the race is not deterministic. |
 
-Each test failed before its fix.
+Each test failed before its fix. `dense-damage`, seed 1, then passed once, which proves little, because its flips depend on timing.
 
 ## Changed tests
 
@@ -24,7 +24,7 @@ Each test failed before its fix.
 | `damage_stored_files`; the simulator's `LivenessPhase` and `Quiescence` | Stricter: no operator, and fewer states are excused. |
 | `IngestionTest` deleted; `tableDamagedBeforeItsIngestion…` | Stricter: seven inputs instead of one, and the store must go on. The deleted test was of an exception that no longer exists. |
 | `SnapshotTest` deletes the source's checkpoints before a restart | As strict: it keeps the old case, and a new test has the resumption. |
-| `StagedCopyTest.corruptFileAtAnySource…` damages every donor replica | As strict, since any of them exports. |
+| `StagedCopyTest.corruptFileAtAnySource…` and `FullDiskTest.donorNeedsNoDiskSpace…` hit every donor replica | As strict, since any of them exports. |
 | `PeerWindowTest`, 15 to 17 ms | No fault test. The first 3 ms of scheduling delay deliberately no longer count. |
 | `ClientInputTest` abandons a restore that its random input began; `ScrubTest` expects the new remedy | As strict. The seeds are the same. |
 | `LargeClusterTest`; `ReplicaRepairTest` waits 200 ms for a plan | The same final assertions, for a plan that is now computed in the background. |
