@@ -1,6 +1,6 @@
 # Review of the changes from 0.4.0 to 0.5.0
 
-An independent review, by a model that wrote none of the code, of 98269c03 to a6391a2d. It read the changes to the product and to existing tests. Not read: `split.pml`, most new test files, and the placement
+An independent review, by a model that wrote none of the code, of 98269c03 to 5c395862. It read the changes to the product and to existing tests. Not read: `split.pml`, most new test files, and the placement
 planner's arithmetic. The fixes below have had no second review.
 
 ## Faults found and fixed
@@ -29,15 +29,16 @@ Each test failed before its fix. `dense-damage`, seed 1, then passed once, which
 | `ClientInputTest` abandons a restore that its random input began; `ScrubTest` expects the new remedy | As strict. The seeds are the same. |
 | `LargeClusterTest`; `ReplicaRepairTest` waits 200 ms for a plan | The same final assertions, for a plan that is now computed in the background. |
 | `RandomClustersTest` ignores the fullness of a dead server | Acceptable: only the fake writes to it. The bound on moved bytes fell from 1.5 to 1.25. |
+| `SnapshotTest.survivesCrashAtEveryMoment…` counts from the first reply that is no refusal | As strict: the sweep still begins where the transfer does. |
+| `RandomFaultTest.findsLostEntryWithoutRecoveryRule` skips seeds that only stall | As strict about its purpose: one of the same 500 seeds must show the planted fault as a violation of safety. |
 | Seeded runs | A new fault kind, and splits in every second seed, so old seed numbers name other runs. No limit changed. |
 
 ## The faults A17 to A34
 
 Every test in [the table](faults-of-0.3.md) exists, and none is disabled. This review did not run them on e40c0ae again. Those of A17, A25, A26 (`EIO`), A27, A29, A31 and A34 (the script)
-were never run there: their inputs were given to that version's processes instead. The manual no longer lists the limits that these faults caused. Two narrower ones remain:
+were never run there: their inputs were given to that version's processes instead. The manual no longer lists the limits that these faults caused. A narrower one remains:
 
 - A script's write after `nc -N` gets an error if its router has not heard from the key's server since the shard's last move or election. A new connection asks 16 servers, so by reading this is common among 400.
-- A replica that fell behind the log discards its state before its source has read all rows.
 
 ## Tried on real processes, once each
 
@@ -50,6 +51,8 @@ were never run there: their inputs were given to that version's processes instea
 
 - `recover --trust-disks` printed "Recovered 12 replicas" for groups of three empty disks, which cannot resume.
 - `status` calls a disk with `damaged/` empty, and does not name that directory.
-- By reading: an offer to a running damaged server expires only when its peer restarts. If both peers are damaged while it waits for another group, it still deletes its store.
+- Two findings, an offer that never expired and a lagging replica's unverified source, were [fixed](store-replacement.md#two-gaps-that-the-review-found). By reading, that has two costs:
+  - A voter behind the log acknowledges no write until its source has read the whole replica. Beside a dead third voter the shard is unavailable for that long.
+  - Each renewal of an offer costs the peer a flush and a checkpoint, and is refused while it sends that group elsewhere. A server with hundreds of groups may never have all offers within 15 s, and is then only repaired elsewhere.
 - By reading: a read that meets damage in a file which a compaction or deletion has just made obsolete still costs the whole store.
 - By reading: the router's table for abandoned writes has 4,096 slots, so a long half-closed script beside other writers gets errors for keys that nobody else wrote.
