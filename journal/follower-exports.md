@@ -31,3 +31,8 @@ puts its own change count into the cursor. A replica with a gap never applies th
 **The choice of a replica** follows how long its recent files were held, which includes its link. The time to build a file alone would not show a slow link.
 
 **Not tried:** batching users' writes for longer on a starved core, which would free the most time.
+
+## On 400 servers
+
+The model's 72 MiB/s predicted 1,200, and 400 servers moved 1,242. All ten histories passed, with 80 million operations. The last 4% took a third of the time: two recipients
+were on machines whose users' writes, tunnel and steal time left almost nothing of the core. Raising the default of 250 slots, or opening the slowest recipients' moves first, was not tried.

@@ -1,72 +1,79 @@
 # Open problems
 
-Every known fault, missed target and regression of version 0.4.0. None is known to lose an acknowledged write or to break a stop or an abort.
+Every known fault, missed target and regression of version 0.5.0. None is known to break a stop or an abort.
 
 ## Faults
 
 | Area | Fault |
 |---|---|
-| Repair | A server with a hung disk still sends heartbeats, so it never counts as lost. It is even chosen for new replicas, and removals and repairs that involve it stall until it is killed. The simulator's liveness check excuses this. |
-| Repair | A server that sends but does not receive stalls up to four replica moves. |
-| Repair | A repair that needs chunk moves waits under a hold. An optional rebuild that is slower than its shard's writes never ends. |
-| Repair | One of 2,000 random full clusters (seed 1485) overfilled a simulated disk by 8%. It did not recur after the planner changed; the cause is unknown. |
+| Copies | **A shard can stay unavailable for good.** A copy is confirmed while one member is absent, and then both other disks are lost or rolled back before that member is rebuilt. All three stop before the confirmation, although the copy never committed. Seed 827173 at 5c395862: the second disk failed after the first had recovered its log, but before it had applied it. |
+| Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | Rewriting a cached key that a pass has already sent costs no write credit. A fetch that `--server-rate` blocks restarts every 10 s. Both were found by reading. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Damage | A received file that is damaged between its read-back and its ingestion can end the server, in copies and rebuilds: 8 exits in 153 flipped bits. Every restart recovered. It should fail only the copy. The black-box scenario `dense-damage`, which CI does not run, fails on this. |
-| Damage | Damage in a level-0 file stops all replicas of its server. Damage in a log or on a coordinator stops the node. `EIO` on a log write blocks the log. |
-| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. |
-| Damage | A rebuild of a replica that is only behind the log does not verify its source. A difference soon after a rebuild is only reported. |
+| Repair | A server that hears the coordinators but no other server does not count as stalled. An idle hung disk shows only at its next write. |
+| Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
+| Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
+| Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
+| Damage | By reading: a damaged server relies on peers' offers that are up to 15 s old. Each renewal costs the peer a flush, so one with hundreds of groups may never hold all offers at once. |
+| Damage | `recover --trust-disks` reports success for three empty disks, and `status` calls a disk with `damaged/` empty. |
+| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. Beside an absent voter, a lagging replica does not verify its source. A difference soon after a rebuild is only reported. |
 | Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three coordinators stays off after all stopped. |
-| Store | On one-core servers, loading 12 GiB ended at about 2.9 GiB with `OVERLOADED`. The probable cause is that compaction, at its low priority, gets no processor. |
-| Store | A slow reader keeps the overwritten rows of all replicas of its server on the disk. Mass deletes free their space after 10 to 14 s. An ingestion may wait 2 s for a compaction. |
-| Backup | A backup fails if all replicas of a shard restart during its upload. `backup --output` is not one instant if it takes over 5 s. |
-| Placement | Retired shards keep their empty replicas. A drain still follows its rule. |
-| Router | A write from a client that half-closes at once, such as `nc -N`, is refused with an error. |
-| Page | A repair has no finish time. Only the latest 100 to 200 ended jobs are listed. A healthy `node remove` was once shown as degraded. A paused rebuild can show more bytes than its total. |
+| Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
+| Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
+| Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
+| Placement | Retired shards keep their empty replicas. A drain still follows its rule. Shards on the same servers still exchange chunks. |
+| Router | A half-closed write gets an error after a recent write of its key, failover or move. By reading, that is common among many servers or writers. A TLS half-close gets a reset. |
+| Page | Only the latest 100 to 200 ended jobs are listed. |
 
 ## Missed targets
 
-[Transfers](../docs/transfers.md#measured) and [benchmarks](../docs/benchmarks.md) have the figures, and [pacer.md](pacer.md) the bottlenecks.
+[Transfers](../docs/transfers.md#measured) and [benchmarks](../docs/benchmarks.md) have the figures, and [slow-pairs.md](slow-pairs.md) the bottlenecks.
 
 | Target | State |
 |---|---|
-| Write p99 within 1.5 times its value when stopped | 1.3 to 2.9 times on `dense`, 1.7 on 400 servers, and 3.5 to 5 on one machine. Chunks of 190 KiB and `archive` miss it too. |
-| 400 MiB/s on one machine, and twice the best peer | 158 to 202, where the disk allows 280. Kvrocks and Cassandra reach 113 to 161. |
-| 40 MiB/s with disks capped at 60 | 29 |
-| 24 MiB/s with links capped at 300 Mbit/s | 19.5 committed in one run. Recipients wrote only 0.45 bytes for each, so part was probably staged before, and the true rate is lower. Writes took up to 1.9 s at its start; the suspects are windows kept from the faster link, and kept copies that catch up together. |
-| A rate that holds through the last chunk | In a model with slow pairs or uneven servers, the last tenth takes 19 to 30% of the time |
-| The `archive` figures of 0.2.0 | Peak writes, write latency, time to safe and moves without load are not won back |
-| 1,500 MiB/s on 400 one-core servers | 600, and falling toward the end. No rebalance there ran to its end. |
-| 110 MiB/s on `dense`, within 20% from run to run | 50 to 95. Builds near 5f806efc moved 102 to 141 on the same machines, but 80 when rerun afterwards, so the machines explain at least part of that. Stalls of the donors' disks cut their read rates. |
-| A dry run's estimate | 48 to 58% too short, before the last changes of the pacer |
-| Repair at 600 MiB/s on `dense` | Not measured. Three recipients bound it at 450. |
-| Bytes that placement moves in mixed clusters | 1.35 to 1.41 times the least |
-| Write p99 during a backup | 1.5 to 1.6 times, on a busy machine |
-| Planning at 999 servers | A tick takes 24 ms at p99 and at most 91 on a busy machine, which can delay a stop |
+| Write p99 within 1.5 times its value when stopped | 1.2 to 2.3 times on `dense`, 1.9 on capped links, 1.52 on 400 servers, and 2 to 5 during repairs. One machine and `archive` miss it too. |
+| 400 MiB/s on one machine, and twice the best peer | The disk allows 280 |
+| 110 MiB/s on `dense`, within 20% from run to run | 118 to 168 on one set of machines, and 78 to 84 on another. A process's first move was not timed alone. |
+| 40 MiB/s with disks capped at 60 | 34 |
+| 1,500 MiB/s on 400 one-core servers, through the last chunk | 1,242, and about 750 with the tail. The moves lasted 3 minutes and the load 12, not 20. |
+| Time to safe under step-downs: 25 ms on `dense`, 50 on 400 servers | At most 44 and 669, of seven each. The longest write on 400 servers took 2 s then. Neither was traced. |
+| The `archive` figures of 0.2.0 | See [benchmarks](../docs/benchmarks.md) |
+| Repair at 600 MiB/s, growing with the cluster | 82 to 94, and 225 without load or budget. It does not grow. |
+| Bytes and load within 5% | Unequal disks ended 68 to 79% full. Only hot shards are acted on. |
+| Bytes that placement moves in mixed clusters | 1.18 times the least |
+| Planning at 999 servers never delays a stop | A pass takes 10 to 19 ms at p99 and at most 56, on a busy machine |
+| Space back in 10 s | 11 s after a commit on one core, and 53 to 68 s after deleting 12 GiB |
+| Backup and restore at half of the limit | 40 to 57% of what the repository takes. Growth with the servers was not shown. |
+| Write p99 during `backup --output` | 1.5 times, and 2.3 at 400 shards |
 
-## Regressions since 0.3.0
+## Regressions
 
-- **Peak writes of `archive` are 34% lower**: 177,000 a second against 268,000, as medians of three alternating runs. The cause is unknown.
-- Moves add 10 to 14 ms to write p99 on one machine, where 0.3.0 added 2 at a fifteenth of the rate.
+Since 0.3.0:
+
+- Moves add more latency on one machine than they did at a fifteenth of the rate.
 - A voter that was cut off for over 2 minutes or refused by a firewall, and returns while another replica is down, cannot help its group.
-- Heartbeats are 50% more frequent, and a pause of over 700 ms causes an election.
-- Moves of empty chunks took 1.8 times the CPU when size samples stopped deciding deletions.
+- A pause of over 700 ms causes an election.
 - Each row written after the first repository backup takes 16 more bytes.
-- A backup of 1 GB took 39 s with the new pacer and 12.6 s before it, once, on an overloaded machine.
+
+Since 0.4.0:
+
+- The rebuild of a lagging replica begins only after its source has read all its rows.
+- A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
 ## Not built
 
-- A server's logic uses one core. Chunks do not split.
-- A rebuild exports rows instead of sending the store's files, and begins again if its source restarts.
-- A restore passes through the logs. An incremental backup scans all rows. Backup, export, import and salvage have no HTTP routes.
+- A server's logic uses one core, and `runtime/server` still depends on `verification/fakes`.
+- A rebuild exports rows instead of sending the store's files.
+- A restore passes through the logs. An incremental backup scans all rows. `snapshot` needs a hold for its whole duration. Snapshot files and salvage have no HTTP routes.
 - The upgrade from 0.2.0 reads every row.
+- Users and roles, upgrades without an outage, and the further Redis commands.
 
 ## Not verified
 
-- The tests of export integrity, hung reads, damaged files and placement were not run against e40c0ae. No test migrates without direct I/O, or reproduces the reported failure of a backup under strain.
-- `Ports.findFreeRange` does not reserve its range, so two test suites on one machine can collide. `.ci/run` took 28 minutes on a busy machine, against an aim of 15.
-- [The independent check](independent-check-0.4.md) ran on 254f3368, before the last fixes, among them the log's saved base position.
+- The tests of seven faults of 0.3.0 do not build on it, so [their inputs](faults-of-0.3.md) were given to its processes instead.
+- [Store replacement](store-replacement.md) is neither model-checked nor simulated. The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
+- `Ports.findFreeRange` does not reserve its range, so two test suites on one machine can collide. `.ci/run` takes about 25 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
+- The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
-- Backup and restore were not timed on `dense`.
-- That a revocation ends with a membership change is argued, not model-checked. The `EIO` test checks only how the error is classified.
+- That a revocation ends with a membership change is argued, not model-checked.

@@ -69,9 +69,9 @@ The p99 with the job paused was 20.7 ms.
 | Longer rounds | No effect | |
 | No read-back (one machine) | 367 | Nothing else checks what the recipient's disk stored |
 
-## What limits it now
+## What limited version 0.4.0
 
-[The manual](../docs/transfers.md#measured) has the present figures.
+[Slow pairs](slow-pairs.md) and [exports by followers](follower-exports.md) continue from here.
 
 - **`dense`, rate:** the link at first. With the last commits it was 66 to 95, and 50 and 78 on freshly loaded rows, so the age of the data is not the cause. The earlier build, rerun last, gave 80. The first guess, the queue depth, was
   wrong: a fixed depth gave 72. A trace showed the donors' read rates cut to 17 to 50 MiB/s, on disks that manage 2,000. Their log syncs are late while they compact and discard

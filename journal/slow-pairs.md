@@ -36,3 +36,11 @@ The target is 3.5 ms, 70% of the budget. Timers are 1 to 2 ms late on a free pro
 The chain stays, because without it a drain's one donor sends everything three times. A fixed queue depth of 3 gave 101, no gain.
 
 A window that had grown on a fast link made writes take 1 s when the link was then capped. It now starts again after a pause of 5 s.
+
+## What remains
+
+- Comparing sources by their backlog in time, instead of their count of files, gave 118 and 129, from 107 and 101.
+- **The default misses the latency bound**, at 1.9 to 2.3 times. A budget of 2.5 ms met both targets in its one run: 132 at 1.4 times. Halving the link's share would do the same,
+  but a sweep on capped links then gave 22, below their target. The default was left, because one run is too little.
+- Disks capped at 60 gave 34 at 1.15 times. The devices wrote 1.38 bytes for each, so they were about 77% busy. A run of an earlier build gave 47, of which a sixth was staged before.
+- A rebalance can begin with copies that an earlier run kept. The figures in the manual are from runs that restored the imbalance themselves.
