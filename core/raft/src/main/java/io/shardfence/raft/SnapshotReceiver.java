@@ -281,17 +281,19 @@ final class SnapshotReceiver {
                             .setTransferId(record.getTransferId())
                             .setOpen(RaftSnapshotOpen.newBuilder()
                                     .setRequiredIndex(getRequiredIndex())
-                                    .setRequiresVerifiedSource(mayHoldLastCopy())
+                                    .setRequiresVerifiedSource(needsVerifiedSource())
                                     .setRequiresRecoveredSource(host.storeDamaged)
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
     }
 
-    /** The rows that this replica is about to discard may be damaged on the others. */
-    private boolean mayHoldLastCopy() {
-        return host.storeDamaged
-                || group.applier.isDamaged()
-                || (group.applier.hasState() && getReason() != RebuildReason.REBUILD_REASON_EMPTY_REPLICA);
+    /**
+     * The rows that this replica is about to discard may be damaged on the others. But beside an absent voter, which has rows
+     * too, the group acknowledges no write until a lagging replica has accepted an offer.
+     */
+    private boolean needsVerifiedSource() {
+        return host.storeDamaged || group.applier.isDamaged() || (group.applier.hasState() && getReason() != RebuildReason.REBUILD_REASON_EMPTY_REPLICA
+            && group.getVoters().stream().allMatch(node -> node == host.nodeId || isUsableSource(node)));
     }
 
     private void onOffer(RaftSnapshotReply offer) {

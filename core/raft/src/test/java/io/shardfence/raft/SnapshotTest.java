@@ -1,5 +1,7 @@
 package io.shardfence.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
@@ -53,8 +55,9 @@ class SnapshotTest {
         assertThat(cluster.getNode(1).stateStore.getOpenSnapshotCount()).isZero();
     }
 
-    @Test
-    void laggingReplicaDiscardsItsRowsOnlyForAVerifiedSource() {
+    @ParameterizedTest
+@ValueSource(booleans = {true, false})
+ void laggingReplicaHasItsSourceVerifiedUnlessWritesWaitForIt(boolean areAllVotersUp) {
         TestCluster cluster = createWithLaggingNode();
         List<RaftMessage> requests = cluster.recordMessages(
                 (sender, receiver, message) -> message.getSnapshotRequest().hasOpen());
@@ -67,11 +70,14 @@ class SnapshotTest {
             cluster.commitCommands(50);
         }
         requests.clear();
+        if (!areAllVotersUp) {
+            cluster.crashNode(2);
+        }
         cluster.restartNode(3);
-        cluster.waitForConvergence(GROUP);
+        cluster.waitUntil(() -> cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED) == 2);
         assertThat(requests)
                 .isNotEmpty()
-                .allMatch(message -> message.getSnapshotRequest().getOpen().getRequiresVerifiedSource());
+                .allMatch(message -> message.getSnapshotRequest().getOpen().getRequiresVerifiedSource() == areAllVotersUp);
     }
 
     /** The machine checks its rows against its summary whenever it is opened. */

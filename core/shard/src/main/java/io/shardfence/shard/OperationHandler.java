@@ -319,10 +319,12 @@ final class OperationHandler {
         int byteCount = READ_OVERHEAD_BYTES + (value == null ? 0 : value.length);
         server.replies().getReadScheduler().endStoreRead(lacksValue ? Limits.MAX_VALUE_BYTES : byteCount);
         server.replies().getReadScheduler().recordReadBytes(byteCount);
+        // A split during the read has changed the chunk's index.
+        RowAddress row = read.row().relocate(state.getSpace());
         // The rows of a chunk that left during the read may have been deleted, even if it has come back since.
-        if (!checkRead(pending, read.row(), term)) {
+        if (!checkRead(pending, row, term)) {
             return;
-        } else if (state.getStorageId(read.row()) != read.storageId()) {
+        } else if (state.getStorageId(row) != read.storageId()) {
             dispatchOperation(pending);
             return;
         } else if (lacksValue) {

@@ -182,7 +182,7 @@ final class Download {
         if (sources.advance(source -> isUsable(source)
                 && sources.getReadableByteCount(source) >= sources.getReadableByteCount(getSource())
                 && downloads.estimateBacklogUs(source, missingBytes) < backlogUs / 2)) {
-            context.hitProbe(TransferProbe.FETCH_LEFT_BUSY_SOURCE);
+            
             clearBuffer();
         }
         sendWatches(true);

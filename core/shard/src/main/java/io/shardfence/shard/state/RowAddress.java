@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Positions;
 
-/** A key with its position and chunk, which are computed once. */
+/** A key with its position and chunk, which are computed once. The chunk is valid only until a split. */
 public record RowAddress(ByteString key, long position, int chunk) {
     public static RowAddress locate(ByteString key, ChunkSpace space) {
         long position = Positions.hashKey(key);
+        return new RowAddress(key, position, space.getChunk(position));
+    }
+
+    public RowAddress relocate(ChunkSpace space) {
         return new RowAddress(key, position, space.getChunk(position));
     }
 
