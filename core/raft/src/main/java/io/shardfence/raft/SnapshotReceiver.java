@@ -292,8 +292,11 @@ final class SnapshotReceiver {
      * too, the group acknowledges no write until a lagging replica has accepted an offer.
      */
     private boolean needsVerifiedSource() {
-        return host.storeDamaged || group.applier.isDamaged() || (group.applier.hasState() && getReason() != RebuildReason.REBUILD_REASON_EMPTY_REPLICA
-            && group.getVoters().stream().allMatch(node -> node == host.nodeId || isUsableSource(node)));
+        return host.storeDamaged
+                || group.applier.isDamaged()
+                || (group.applier.hasState()
+                        && getReason() != RebuildReason.REBUILD_REASON_EMPTY_REPLICA
+                        && group.getVoters().stream().allMatch(node -> node == host.nodeId || isUsableSource(node)));
     }
 
     private void onOffer(RaftSnapshotReply offer) {

@@ -1,7 +1,5 @@
 package io.shardfence.raft;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest {
     private static final int GROUP = TestCluster.GROUP;
@@ -56,28 +56,31 @@ class SnapshotTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {true, false})
- void laggingReplicaHasItsSourceVerifiedUnlessWritesWaitForIt(boolean areAllVotersUp) {
+    @ValueSource(booleans = {true, false})
+    void laggingReplicaHasItsSourceVerifiedUnlessWritesWaitForIt(boolean areAllVotersUp) {
         TestCluster cluster = createWithLaggingNode();
         List<RaftMessage> requests = cluster.recordMessages(
                 (sender, receiver, message) -> message.getSnapshotRequest().hasOpen());
         cluster.restartNode(3);
         cluster.waitForConvergence(GROUP);
-        cluster.crashNode(3);
+        cluster.isolateNodes(3);
         long lastIndex = cluster.getNode(1).getLastIndex(GROUP);
         while (cluster.getReplica(1).log.getBaseIndex() <= lastIndex
                 || cluster.getReplica(2).log.getBaseIndex() <= lastIndex) {
             cluster.commitCommands(50);
         }
         requests.clear();
-        if (!areAllVotersUp) {
+        if (areAllVotersUp) {
+            cluster.restartNode(3);
+        } else {
             cluster.crashNode(2);
         }
-        cluster.restartNode(3);
+        cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED) == 2);
         assertThat(requests)
                 .isNotEmpty()
-                .allMatch(message -> message.getSnapshotRequest().getOpen().getRequiresVerifiedSource() == areAllVotersUp);
+                .allMatch(message ->
+                        message.getSnapshotRequest().getOpen().getRequiresVerifiedSource() == areAllVotersUp);
     }
 
     /** The machine checks its rows against its summary whenever it is opened. */

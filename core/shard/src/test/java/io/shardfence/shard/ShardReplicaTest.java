@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ScriptedShard;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,29 @@ class ShardReplicaTest {
         ShardQueryReply confirmation = takeQueryReply();
         assertThat(confirmation.getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
         assertThat(confirmation.getBackup().getUnchanged()).isFalse();
+    }
+
+    @Test
+    void readThatSpansASplitWaitsForTheFreezeOfItsNewChunk() {
+        sendOperation(OperationKind.OPERATION_KIND_GET);
+        completeRead(true);
+        server.scheduler.runFor(0);
+        int chunk = RowAddress.locate(ByteString.copyFromUtf8("key"), new ChunkSpace(2 * CHUNK_COUNT))
+                .chunk();
+        CopyDirective.Builder frozen = ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_FREEZE).toBuilder()
+                .setRanges(0, ChunkSpace.createRange(chunk, chunk + 1));
+        shard.onDirective(createDirective(2)
+                .setChunkCount(2 * CHUNK_COUNT)
+                .addCopies(frozen)
+                .build());
+        replica.commitProposals(shard);
+        server.scheduler.runFor(500);
+        assertThat(server.drainMessages(Envelope::hasDataReply)).isEmpty();
+
+        shard.onDirective(createDirective(3).setChunkCount(2 * CHUNK_COUNT).build());
+        replica.commitProposals(shard);
+        completeRead(true);
+        assertThat(takeResultCode()).isEqualTo(ResultCode.RESULT_CODE_NO_MATCH);
     }
 
     @Test

@@ -182,7 +182,7 @@ final class Download {
         if (sources.advance(source -> isUsable(source)
                 && sources.getReadableByteCount(source) >= sources.getReadableByteCount(getSource())
                 && downloads.estimateBacklogUs(source, missingBytes) < backlogUs / 2)) {
-            
+
             clearBuffer();
         }
         sendWatches(true);

@@ -4,7 +4,7 @@ package io.shardfence.transfer;
 public enum TransferProbe {
     PIECE_RELAYED_BEFORE_FILE_COMPLETE,
     PIECE_REQUESTED_AGAIN,
-    
+
     FETCH_RESUMED_AT_OTHER_SOURCE,
     FETCHED_FILE_CORRUPT,
 
