@@ -24,6 +24,7 @@ The loops' profile is flat, and has nearly the same shape in 0.2.0 and 0.4.0: a 
 | B1 | A4, filters pinned, **write records in arrays**, 8 of a server's first replicas scattered | 223 | 4.3; 5.6 | 7,728; 14,036 | 18 |
 | D1 | B1, base level of 256 MiB, **bursts of 50** | 206 | -; 4.8 | 7,877; - | |
 | D2 | D1, **one flush for each poll** | 215 | -; 4.2 | 8,191; - | |
+| E | D2, **only the last shards scattered**; two runs | 232; 250 | -; 4.6 and 4.0 | 8,327 and 8,927; - | |
 | A, D | 0.2.0 | 361; 338 | | | |
 
 The changes in bold were kept. Those that share a row were not timed apart; in A4 only the first can affect the peak.

@@ -14,6 +14,7 @@ A lightly loaded server still answers without a thread switch, and so does one w
 Memory stays bounded: at most 128 calls are in the store, each of which returns its first value and about 16 KiB for each key, or the size of recent values. Longer values are read again.
 
 Afterwards `send` is 37% of the logic thread, and no other method exceeds 6%. So one thread cannot get beyond about 340,000 such replies a second, and more needs several event loops.
+A million rows of 256 bytes gave 147,863 and then 153,539 `GET`s a second in one run.
 
 ## Pages
 
