@@ -47,6 +47,11 @@ All 500 were then repaired, and moved 1.09 times the least bytes, including the 
 In the simulator, two removals never ended beside a server that had lost its input. Its heartbeats made it the emptiest live server, and every further replica waited behind the four that it never created. It is no longer chosen once a new replica on it is unreachable.
 Those first four still wait until it recovers, falls silent or is removed.
 
+## A change that awaits a lost server
+
+In simulator seed 824718, four shards each moved to two new servers. One of those was lost and had no successor, so the four changes could not end. Their finished replicas on the other server still counted against its limit of four,
+and a fifth shard never moved there. In a change with a lost target, a new replica now counts only until it is usable. The first suspects, the timing of silence across terms and the simulator's check of blocked work, were right as they stood.
+
 ## Planning time
 
 Plans have since moved to [another thread](final-placement.md). In 0.4.0 a plan ran in steps of 8,192 examined servers, one step a tick, and makes fresh forecasts for at most 8 replicas. These are CPU times in ms of the leader's thread, with real coordinators, 999 fake servers at 76%, and a busy machine.

@@ -68,9 +68,7 @@ final class ReplicaPlan {
         planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
         List<ShardInfo> shards =
                 inputs.ledShards().stream().map(snapshot.topology()::getShards).toList();
-        shards.stream()
-                .flatMap(shard -> shard.getReplicasList().stream().skip(shard.getTargetReplicasCount()))
-                .forEach(server -> newReplicaCounts.addTo(server, 1));
+        snapshot.receivingServers().forEach(server -> newReplicaCounts.addTo(server, 1));
         planEach(shards, shard -> planner.replaceReplica(shard).or(() -> planner.moveLeaderOutOfMaintenance(shard)));
         if (changes.isEmpty()) {
             planOptionalChanges(

@@ -53,6 +53,28 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void rebuiltReplicasDoNotCountAgainstTheLimitWhileTheirChangesAwaitALostServer() {
+        CoordinatorCluster cluster = createCluster(3, 12, 1, 0.3);
+        cluster.shards.rebuildDurationMs = Integer.MAX_VALUE;
+        for (int server : List.of(7, 8)) {
+            cluster.runSuccessfully(Commands.createNodeChange(
+                    "replace-" + server,
+                    ChangeNodeCommand.newBuilder()
+                            .setNode(Specs.createNode(server, NodeRole.NODE_ROLE_SERVER))
+                            .setRemove("node-" + (server - 3))));
+            cluster.waitUntil(() -> cluster.countReplicas(server) == 4);
+        }
+        cluster.shards.deadServers.add(7);
+        cluster.scheduler.runFor(LONG_OUTAGE_MS);
+        assertThat(cluster.countReplicas(8)).isEqualTo(4);
+
+        cluster.shards.rebuiltServers.add(8);
+        cluster.scheduler.runFor(LONG_OUTAGE_MS);
+
+        assertThat(cluster.countReplicas(8)).isEqualTo(8);
+    }
+
+    @Test
     void shardsSpreadOverZonesAgainAlthoughNoServerHasRoomForAReplica() {
         CoordinatorCluster cluster = createCluster(30, 30, 3, 0.7);
         long diskBytes = cluster.shards.diskBytesByServer.get(FIRST_SERVER);
