@@ -12,6 +12,7 @@ Every known fault, missed target and regression of version 0.5.0. None is known 
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
 | Repair | A server that hears the coordinators but no other server does not count as stalled. An idle hung disk shows only at its next write. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
+| Repair | By reading: four paused optional moves onto one server delay a repair onto it until the hold ends. So do four that wait for a dead server in maintenance. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | By reading: a damaged server relies on peers' offers that are up to 15 s old. Each renewal costs the peer a flush, so one with hundreds of groups may never hold all offers at once. |
@@ -23,6 +24,7 @@ Every known fault, missed target and regression of version 0.5.0. None is known 
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | Retired shards keep their empty replicas. A drain still follows its rule. Shards on the same servers still exchange chunks. |
 | Router | A half-closed write gets an error after a recent write of its key, failover or move. By reading, that is common among many servers or writers. A TLS half-close gets a reset. |
+| Writes | A client whose replies were lost left a server refusing all operations for over 4 s (seed 1076223 at f197680d). The probable cause is 64 MiB of its writes, which wait up to 8 s for their confirmation. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 
 ## Missed targets
@@ -31,13 +33,13 @@ Every known fault, missed target and regression of version 0.5.0. None is known 
 
 | Target | State |
 |---|---|
-| Write p99 within 1.5 times its value when stopped | 1.2 to 2.3 times on `dense`, 1.9 on capped links, 1.52 on 400 servers, and 2 to 5 during repairs. One machine and `archive` miss it too. |
+| Write p99 within 1.5 times its value when stopped | 1.2 to 2.3 times on `dense`, 1.9 on capped links, 1.52 on 400 servers, and 2 to 5 during repairs. One machine misses it too, and `archive` in two runs of three. |
 | 400 MiB/s on one machine, and twice the best peer | The disk allows 280 |
 | 110 MiB/s on `dense`, within 20% from run to run | 118 to 168 on one set of machines, and 78 to 84 on another. A process's first move was not timed alone. |
 | 40 MiB/s with disks capped at 60 | 34 |
 | 1,500 MiB/s on 400 one-core servers, through the last chunk | 1,242, and about 750 with the tail. The moves lasted 3 minutes and the load 12, not 20. |
 | Time to safe under step-downs: 25 ms on `dense`, 50 on 400 servers | At most 44 and 669, of seven each. The longest write on 400 servers took 2 s then. Neither was traced. |
-| The `archive` figures of 0.2.0 | See [benchmarks](../docs/benchmarks.md) |
+| The `archive` figures of 0.2.0 | Peak writes are 36% lower, and moves without load 6%. Write latency and time to safe are not won back. Moves under load reach 9,227 a second, of 10,000. |
 | Repair at 600 MiB/s, growing with the cluster | 82 to 94, and 225 without load or budget. It does not grow. |
 | Bytes and load within 5% | Unequal disks ended 68 to 79% full. Only hot shards are acted on. |
 | Bytes that placement moves in mixed clusters | 1.18 times the least |
@@ -50,6 +52,7 @@ Every known fault, missed target and regression of version 0.5.0. None is known 
 
 Since 0.3.0:
 
+- Peak writes of `archive` are 9% lower, and its median time to safe under `kill -9` is 8 ms longer. The causes are unknown.
 - Moves add more latency on one machine than they did at a fifteenth of the rate.
 - A voter that was cut off for over 2 minutes or refused by a firewall, and returns while another replica is down, cannot help its group.
 - A pause of over 700 ms causes an election.
@@ -58,6 +61,7 @@ Since 0.3.0:
 Since 0.4.0:
 
 - The rebuild of a lagging replica begins only after its source has read all its rows.
+- New clusters scatter their shards less, so by reasoning a server with many replicas is repaired from 2 to 4 peers.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
 ## Not built
@@ -75,5 +79,6 @@ Since 0.4.0:
 - `Ports.findFreeRange` does not reserve its range, so two test suites on one machine can collide. `.ci/run` takes about 25 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
+- The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - That a revocation ends with a membership change is argued, not model-checked.

@@ -47,6 +47,8 @@ final class SnapshotReceiver {
 
     private boolean replacingLog;
     private int attemptCount;
+    private int silentSource;
+    private long silentSourceExpiryMs = Long.MIN_VALUE;
     private long requestStartMs;
     private long lastHeardMs;
     private long priorityEndMs = Long.MIN_VALUE;
@@ -248,6 +250,10 @@ final class SnapshotReceiver {
                 .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
                 .filter(group.intactCopies::needsOffer)
                 .toList();
+        if (sources.size() > 1 && host.getNowMs() < silentSourceExpiryMs) {
+            // A source that refuses while it verifies its rows gives that up if it is not asked again soon.
+            sources = sources.stream().filter(node -> node != silentSource).toList();
+        }
         if (!sources.isEmpty()) {
             phase = Phase.REQUESTING;
             record = RaftRebuild.newBuilder()
@@ -268,9 +274,12 @@ final class SnapshotReceiver {
     private void superviseRequest() {
         long nowMs = host.getNowMs();
         long roundTripMs = host.peers.getRoundTripMs(record.getSource());
-        if (!needsSnapshot()
+        if (nowMs - lastHeardMs >= REPLY_TIMEOUT_MS + 4 * roundTripMs) {
+            silentSource = record.getSource();
+            silentSourceExpiryMs = nowMs + OFFER_TIMEOUT_MS;
+            abandonTransfer();
+        } else if (!needsSnapshot()
                 || !isUsableSource(record.getSource())
-                || nowMs - lastHeardMs >= REPLY_TIMEOUT_MS + 4 * roundTripMs
                 || nowMs - requestStartMs >= OFFER_TIMEOUT_MS) {
             abandonTransfer();
         } else if (nowMs >= nextRequestMs) {

@@ -23,6 +23,13 @@ class SeedsTest {
                 .hasSizeLessThan(report.probeSeedCounts().size() / 5);
     }
 
+    /** A lagging coordinator once asked a source that receives nothing for so long that the other's verification expired. */
+    @Test
+    void formerlyFailingSeedPasses() {
+        assertThat(new SeededRun(1_014_472, RuleSet.PRODUCTION).run().describeFailure())
+                .isEmpty();
+    }
+
     /** A failure here is a bug that no fixed seed has found. The message holds the command that replays it. */
     @Test
     void freshSeedsPass() {
