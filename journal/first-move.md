@@ -82,6 +82,9 @@ The rate does not show it.
 
 These moves last under 3 s, so the fixed costs weigh twice as much as above.
 
+In three later alternating runs each on a quiet 32-core machine, with no wrong row, 0.4.0 (98269c03) moved 167, 187 and 185 MiB/s, and 0.5.0 (f197680d) moved 203, 174 and 174.
+Write p99 while moving was higher in every run of 0.5.0, for a cause not investigated: 13.7, 17.4 and 22.8 ms (3.5, 3.9 and 4.0 when stopped) against 12.3, 12.2 and 13.0 (3.5, 3.6 and 3.8).
+
 ## What remains
 
 - Exports read through RocksDB, outside the queue depth, and an ingestion makes several small synchronous operations.
