@@ -96,3 +96,8 @@ Simulator seeds 1 to 7,000 pass, of which every second requests splits. Spin acc
 | Copies outlive a split | Seed 2 |
 | The history ignores splits | Seed 2 |
 | A write record follows only the first half | `SplitTest`, but **none of 400 seeds**: it needs a retry that spans a split and then a move |
+
+## A wrong answer that 7,000 seeds missed
+
+Two of 100,000 seeds (858606 and 869132 at 5c395862) read a row as absent. The read had kept its chunk's index while it waited for the store. Meanwhile the chunk moved away and all chunks split,
+so that index named a chunk that the shard still owned. The index is now computed again when the read ends. Two fault runs on real machines had passed with this fault.

@@ -23,6 +23,7 @@ Every known fault, missed target and regression of version 0.5.0. None is known 
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | Retired shards keep their empty replicas. A drain still follows its rule. Shards on the same servers still exchange chunks. |
+| Placement | In one of three fault runs, 46 of 63 new replicas were cancelled within seconds, and optional moves began again. The cause is unknown. One cancelled rebuild logged a missing file. |
 | Router | A half-closed write gets an error after a recent write of its key, failover or move. By reading, that is common among many servers or writers. A TLS half-close gets a reset. |
 | Writes | A client whose replies were lost left a server refusing all operations for over 4 s (seed 1076223 at f197680d). The probable cause is 64 MiB of its writes, which wait up to 8 s for their confirmation. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
@@ -62,6 +63,7 @@ Since 0.4.0:
 
 - The rebuild of a lagging replica begins only after its source has read all its rows.
 - New clusters scatter their shards less, so by reasoning a server with many replicas is repaired from 2 to 4 peers.
+- On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
 ## Not built
@@ -80,5 +82,6 @@ Since 0.4.0:
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
+- [The independent check](independent-check-0.5.md) last ran on f197680d, one product commit before the last, with 1 to 4 GiB instead of 8.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - That a revocation ends with a membership change is argued, not model-checked.
