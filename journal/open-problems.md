@@ -26,6 +26,7 @@ Every known fault, missed target and regression of version 0.5.0. None is known 
 | Placement | In one of three fault runs, 46 of 63 new replicas were cancelled within seconds, and optional moves began again. The cause is unknown. One cancelled rebuild logged a missing file. |
 | Router | A half-closed write gets an error after a recent write of its key, failover or move. By reading, that is common among many servers or writers. A TLS half-close gets a reset. |
 | Writes | A client whose replies were lost left a server refusing all operations for over 4 s (seed 1076223 at f197680d). The probable cause is 64 MiB of its writes, which wait up to 8 s for their confirmation. |
+| Copies | By reading: any refusal of a follower's file, also for an absent member or a change of leader, keeps that follower from exporting for 30 s. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 
 ## Missed targets
@@ -83,5 +84,6 @@ Since 0.4.0:
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
 - [The independent check](independent-check-0.5.md) last ran on f197680d, one product commit before the last, with 1 to 4 GiB instead of 8.
+- The comparison of builds was measured on 07973046, before the last fixes. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - That a revocation ends with a membership change is argued, not model-checked.

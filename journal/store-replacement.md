@@ -40,3 +40,6 @@ The first version looked for offers among the group's members. An empty replica 
 
 An offer stayed valid until its peer restarted, so a server that waited long for one group could delete its store after both peers of another were damaged. `IntactCopiesTest` reproduced that.
 An offer now lasts 15 s, and is renewed every 5. A replica that had only fallen behind the log discarded its rows without asking its source to read its own; it now asks, at the cost of that read.
+
+That read had two costs. Beside a dead voter the group acknowledged no write until it ended, about 30 minutes for 280 GiB by estimate, so it is skipped while a voter is down. And in seed 1014472 a request to a
+node that received nothing took 19 s, in which the other source's verification expired. A source that leaves a request unanswered is now skipped for 30 s. A reply that says "verifying", instead of a refusal, would need no such rule.
