@@ -9,7 +9,7 @@ import java.util.List;
 
 /** The first frame in each direction of a connection. A client's node id is 0. */
 record Hello(int version, String clusterId, Lane lane, int sourceId, int targetId) {
-    static final int VERSION = 6;
+    static final int VERSION = 7;
     static final int MAX_BYTES = 256;
 
     private static final int MAGIC = 0x53464e43; // "SFNC"

@@ -11,9 +11,10 @@ public enum DirectoryFormat {
     VERSION_3("3"),
 
     VERSION_4("4"),
-    VERSION_5("5");
+    VERSION_5("5"),
+    VERSION_6("6");
 
-    public static final DirectoryFormat CURRENT = VERSION_5;
+    public static final DirectoryFormat CURRENT = VERSION_6;
 
     private final String version;
 
