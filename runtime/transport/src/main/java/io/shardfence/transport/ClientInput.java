@@ -2,6 +2,7 @@ package io.shardfence.transport;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Lane;
@@ -19,6 +20,7 @@ final class ClientInput {
 
     private static final int MAX_TURN_FRAME_COUNT = 16;
     private static final int MAX_UNDECODED_BYTES = 64 << 10;
+    private static final int BUFFER_OVERHEAD_BYTES = 128;
 
     private final PeerNetwork network;
     private final Channel channel;
@@ -42,13 +44,16 @@ final class ClientInput {
         this.account = network.getBudget().openAccount(turnTrigger, connection::close);
     }
 
-    /** Takes a reference to {@code buffer}. */
+    /** Takes a reference to {@code buffer}, or copies it. */
     void addBuffer(ByteBuf buffer) throws IOException {
         if (account.isOverLimit()) {
             throw new IOException("the memory budget is exceeded");
         }
-        buffers.add(buffer.retain());
-        addUndecodedBytes(buffer.readableBytes());
+        // A few bytes must not retain a large read buffer.
+        ByteBuf retained =
+                buffer.readableBytes() < buffer.capacity() / 2 ? Unpooled.copiedBuffer(buffer) : buffer.retain();
+        buffers.add(retained);
+        addUndecodedBytes(getRetainedBytes(retained));
         account.recordInput();
         if (undecodedBytes > MAX_UNDECODED_BYTES || awaitingBudget) {
             channel.config().setAutoRead(false);
@@ -94,12 +99,11 @@ final class ClientInput {
                 return;
             }
             ByteBuf buffer = buffers.element();
-            int startIndex = buffer.readerIndex();
             ByteString frame = decoder.readFrame(buffer, MAX_FRAME_BYTES, this::reserveFrameBytes);
-            addUndecodedBytes(startIndex - buffer.readerIndex());
             if (awaitingBudget) {
                 return;
             } else if (!buffer.isReadable()) {
+                addUndecodedBytes(-getRetainedBytes(buffer));
                 buffers.remove().release();
             }
             if (frame != null) {
@@ -128,6 +132,10 @@ final class ClientInput {
     private void releaseFrameBytes() {
         account.addBytes(-frameBytes);
         frameBytes = 0;
+    }
+
+    private static int getRetainedBytes(ByteBuf buffer) {
+        return BUFFER_OVERHEAD_BYTES + buffer.capacity();
     }
 
     private void addUndecodedBytes(long byteCount) {

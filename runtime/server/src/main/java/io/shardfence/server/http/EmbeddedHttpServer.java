@@ -21,7 +21,7 @@ public final class EmbeddedHttpServer {
         QueryGates gates = QueryGates.create(channel.eventLoop(), () -> Runnable::run, limits);
         Router router = new Router(
                 new RequestGuard("", "localhost", null), new AdminHandlers(client, List::of, gates).createRoutes());
-        HttpServer.addHandlers(channel, new HttpConnection(channel, router, limits));
+        HttpServer.addHandlers(channel, router, new HttpConnection(channel, limits));
     }
 
     public void sendRequest(String method, String path, String body) {

@@ -7,13 +7,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.net.InetSocketAddress;
@@ -25,30 +24,32 @@ import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection, one at a time and in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> implements HttpConnections.Connection {
+final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> implements HttpConnections.Connection {
     /** Above the longest request timeout, so that it ends only idle, stalled or abandoned connections. */
     static final int IDLE_TIMEOUT_S = 60;
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int MAX_PIPELINED_REQUESTS = 128;
     /** Closing a socket with unread input resets it, which could discard the error before the client reads it. */
-    private static final long MALFORMED_LINGER_MS = 1_000;
+    private static final long REFUSAL_LINGER_MS = 1_000;
 
     /** The event loop copies, and perhaps encrypts, what it writes, so a long body takes several turns. */
     private static final int MAX_WRITE_BYTES = 256 << 10;
 
     private final Channel channel;
-    private final Router router;
     private final HttpConnections connections;
-    private final Queue<FullHttpRequest> pendingRequests = new ArrayDeque<>();
+    private final Queue<IncomingRequest> pendingRequests = new ArrayDeque<>();
     private boolean isAnswering;
     private boolean isAnsweringCommand;
     private boolean isDraining;
     private boolean isInputClosed;
+    /** False once no further request can follow. Later input is discarded. */
+    private boolean isReading = true;
+    /** The request whose body is incomplete waits for a 100 Continue. */
+    private boolean isContinueDue;
 
-    HttpConnection(Channel channel, Router router, HttpConnections connections) {
+    HttpConnection(Channel channel, HttpConnections connections) {
         this.channel = channel;
-        this.router = router;
         this.connections = connections;
         // A client such as netcat closes its output after the request, and still expects the response.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -65,8 +66,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         channel.unsafe().close(channel.voidPromise());
     }
 
-    void onBodyBytes(int byteCount) {
-        connections.recordProgress(this, byteCount);
+    boolean isReading() {
+        return isReading && channel.isActive();
+    }
+
+    /** Closes the connection once the requests that have arrived are answered. */
+    void stopReading() {
+        isReading = false;
+        answerNextRequest();
+    }
+
+    void addHeldBytes(long byteCount, boolean isProgress) {
+        if (isProgress) {
+            connections.recordProgress(this, byteCount);
+        } else {
+            connections.addHeldBytes(this, byteCount);
+        }
+    }
+
+    /** Sends a 100 Continue after the responses to all earlier requests. */
+    void requestContinue() {
+        isContinueDue = true;
+        answerNextRequest();
     }
 
     /** Closes the connection as soon as the request in flight, if any, is answered. */
@@ -78,26 +99,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    protected void channelRead0(ChannelHandlerContext context, IncomingRequest request) {
         if (pendingRequests.size() >= MAX_PIPELINED_REQUESTS) {
-            channel.close();
+            close();
             return;
         }
-        pendingRequests.add(request.retain());
+        isContinueDue = false;
+        isReading = request.isKeepAlive();
+        pendingRequests.add(request);
         answerNextRequest();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        pendingRequests.forEach(FullHttpRequest::release);
-        pendingRequests.clear();
-        context.fireChannelInactive();
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
-            channel.close();
+            close();
         } else if (event instanceof ChannelInputShutdownEvent) {
             isInputClosed = true;
             answerNextRequest();
@@ -113,37 +129,39 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private void answerNextRequest() {
         if (!isAnswering && !pendingRequests.isEmpty() && channel.isActive()) {
             answerRequest(pendingRequests.remove());
-        } else if (!isAnswering && isInputClosed) {
+        } else if (!isAnswering && (isInputClosed || !isReading)) {
             channel.close();
+        } else if (!isAnswering && isContinueDue) {
+            isContinueDue = false;
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
         channel.config().setAutoRead(pendingRequests.isEmpty() && !isInputClosed);
     }
 
-    private void answerRequest(FullHttpRequest request) {
+    private void answerRequest(IncomingRequest request) {
         isAnswering = true;
-        boolean isMalformed = request.decoderResult().isFailure();
-        boolean keepAlive = !isMalformed && HttpUtil.isKeepAlive(request);
+        isAnsweringCommand = request.getMatch() instanceof Router.Admitted admitted
+                && admitted.route().access() == Route.Access.OPERATOR;
         String clientHost = channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
-        try {
-            router.routeRequest(request, clientHost, () -> isAnsweringCommand = true)
-                    .thenAcceptAsync(response -> sendResponse(response, keepAlive, isMalformed), channel.eventLoop());
-        } finally {
-            connections.recordProgress(this, -request.content().readableBytes());
-            request.release();
-        }
+        // The handler may keep what it has parsed, so the request counts until its response.
+        connections.recordProgress(this, 0);
+        Router.runHandler(request.getMatch(), request.copyBody(), clientHost)
+                .thenAcceptAsync(response -> sendResponse(request, response), channel.eventLoop());
     }
 
-    private void sendResponse(Response response, boolean keepAlive, boolean isMalformed) {
+    private void sendResponse(IncomingRequest request, Response response) {
         isAnsweringCommand = false;
-        connections.recordProgress(this, response.body().length);
-        channel.write(encodeHead(response, keepAlive && !isDraining));
-        writeBody(response.body(), 0, () -> {
-            connections.recordProgress(this, -response.body().length);
-            if (isMalformed) {
-                channel.eventLoop().schedule(() -> channel.close(), MALFORMED_LINGER_MS, TimeUnit.MILLISECONDS);
-            } else if (keepAlive && !isDraining) {
+        byte[] body = request.isHead ? new byte[0] : response.body();
+        long requestBytes = request.getHeldBytes();
+        connections.recordProgress(this, body.length);
+        channel.write(encodeHead(response, request.isKeepAlive() && !isDraining));
+        writeBody(body, 0, () -> {
+            connections.recordProgress(this, -body.length - requestBytes);
+            if (request.isKeepAlive() && !isDraining) {
                 isAnswering = false;
                 answerNextRequest();
+            } else if (request.mayHaveUnreadInput() && !isInputClosed) {
+                channel.eventLoop().schedule(() -> channel.close(), REFUSAL_LINGER_MS, TimeUnit.MILLISECONDS);
             } else {
                 channel.close();
             }

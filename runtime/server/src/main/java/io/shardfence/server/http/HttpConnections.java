@@ -76,15 +76,24 @@ final class HttpConnections {
     void recordProgress(Connection connection, long byteCount) {
         Usage usage = usages.remove(connection);
         if (usage != null) {
-            usages.put(connection, new Usage(usage.account(), usage.heldBytes() + byteCount, clockMs.getAsLong()));
-            heldBytes += byteCount;
-            usage.account().addBytes(byteCount);
+            usages.put(connection, new Usage(usage.account(), usage.heldBytes(), clockMs.getAsLong()));
             usage.account()
                     .setClientWait(
                             connection.isAnsweringCommand()
                                     ? MemoryBudget.ClientWait.NONE
                                     : MemoryBudget.ClientWait.OUTPUT);
             usage.account().recordProgress(MemoryBudget.ClientWait.OUTPUT);
+            addHeldBytes(connection, byteCount);
+        }
+    }
+
+    /** Records that {@code connection} holds {@code byteCount} more, without having made progress. */
+    void addHeldBytes(Connection connection, long byteCount) {
+        Usage usage = usages.get(connection);
+        if (usage != null) {
+            usages.put(connection, new Usage(usage.account(), usage.heldBytes() + byteCount, usage.progressMs()));
+            heldBytes += byteCount;
+            usage.account().addBytes(byteCount);
             closeOldestWhile(() -> heldBytes > MAX_HELD_BYTES, other -> other.heldBytes() > 0);
         }
     }

@@ -1,8 +1,7 @@
 package io.shardfence.server.http;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.shardfence.server.node.Listener;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP listener of a coordinator or server. It runs on the node's event loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class HttpServer implements Listener {
-    private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
-    private static final int MAX_HEADER_BYTES = 16 << 10;
-
     private final Router router;
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
     private final HttpConnections limits;
@@ -72,7 +68,7 @@ public final class HttpServer implements Listener {
     }
 
     private void acceptConnection(Channel channel) {
-        HttpConnection connection = new HttpConnection(channel, router, limits);
+        HttpConnection connection = new HttpConnection(channel, limits);
         if (!limits.add(connection)) {
             channel.close();
             return;
@@ -83,17 +79,15 @@ public final class HttpServer implements Listener {
             limits.remove(connection);
             finishDrain();
         });
-        addHandlers(channel, connection);
+        addHandlers(channel, router, connection);
     }
 
-    static void addHandlers(Channel channel, HttpConnection connection) {
-        HttpDecoderConfig limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES);
-        // The idle handler follows the aggregator, so that only a complete request counts as activity.
+    static void addHandlers(Channel channel, Router router, HttpConnection connection) {
+        // The idle handler follows the aggregator, so that only a complete or refused request counts as activity.
         channel.pipeline()
-                .addLast(new HttpServerCodec(limits))
-                .addLast(new RequestAggregator(connection::onBodyBytes))
+                .addLast(new HttpResponseEncoder())
+                .addLast(new RequestDecoder(connection))
+                .addLast(new RequestAggregator(router, connection))
                 .addLast(new IdleStateHandler(0, 0, HttpConnection.IDLE_TIMEOUT_S))
                 .addLast(connection);
     }

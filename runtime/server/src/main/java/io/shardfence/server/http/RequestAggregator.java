@@ -1,47 +1,88 @@
 package io.shardfence.server.http;
 
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.DecoderResult;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMessage;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.TooLongHttpContentException;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.shardfence.httpapi.HttpApi;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a request's body. It passes an oversized one on as malformed, so that the error is JSON like all others. */
-final class RequestAggregator extends HttpObjectAggregator {
-    private final IntConsumer bodyBytesListener;
+/**
+ * Routes and authorizes each request by its head. It passes a refused one on at once and discards its body, and an
+ * admitted one when its body is complete. It writes nothing, so every response takes its turn.
+ */
+final class RequestAggregator extends SimpleChannelInboundHandler<HttpObject> {
+    private final Router router;
+    private final HttpConnection connection;
+    /** The admitted request whose body is incomplete. */
+    private @Nullable IncomingRequest request;
 
-    RequestAggregator(IntConsumer bodyBytesListener) {
-        super(HttpApi.MAX_BODY_BYTES);
-        this.bodyBytesListener = bodyBytesListener;
+    private long bodyLength;
+
+    RequestAggregator(Router router, HttpConnection connection) {
+        this.router = router;
+        this.connection = connection;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-        int byteCount = message instanceof HttpContent part ? part.content().readableBytes() : 0;
-        super.channelRead(context, message);
-        bodyBytesListener.accept(byteCount);
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (!connection.isReading()) {
+            return;
+        }
+        if (part instanceof HttpRequest head) {
+            readHead(context, head);
+        } else if (part instanceof HttpContent content) {
+            readBody(context, content);
+        }
     }
 
-    @Override
-    protected @Nullable Object newContinueResponse(HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
-        return isContentLengthInvalid(start, maxContentLength)
-                ? null
-                : super.newContinueResponse(start, maxContentLength, pipeline);
+    private void readHead(ChannelHandlerContext context, HttpRequest head) {
+        IncomingRequest started = new IncomingRequest(head, router.matchRequest(head));
+        bodyLength = 0;
+        if (head.decoderResult().isSuccess() && HttpUtil.getContentLength(head, 0L) > HttpApi.MAX_BODY_BYTES) {
+            started.refuseAsMalformed(describeBodyLimit());
+        }
+        connection.addHeldBytes(started.getHeldBytes(), true);
+        if (started.isRefused()) {
+            context.fireChannelRead(started);
+        } else {
+            request = started;
+            if (HttpUtil.is100ContinueExpected(head)) {
+                connection.requestContinue();
+            }
+        }
     }
 
-    @Override
-    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
-        FullHttpRequest request = new DefaultFullHttpRequest(oversized.protocolVersion(), HttpMethod.POST, "/");
-        request.setDecoderResult(DecoderResult.failure(
-                new TooLongHttpContentException("the body is larger than " + HttpApi.MAX_BODY_BYTES + " bytes")));
-        context.fireChannelRead(request);
+    private void readBody(ChannelHandlerContext context, HttpContent part) {
+        bodyLength += part.content().readableBytes();
+        Throwable decodeError = part.decoderResult().cause();
+        String error = decodeError != null
+                ? String.valueOf(decodeError.getMessage())
+                : bodyLength > HttpApi.MAX_BODY_BYTES ? describeBodyLimit() : null;
+        IncomingRequest admitted = request;
+        if (admitted == null) {
+            if (error != null) {
+                connection.stopReading();
+            }
+            return;
+        }
+        if (error == null) {
+            long previousBytes = admitted.getHeldBytes();
+            admitted.appendBody(part.content());
+            connection.addHeldBytes(admitted.getHeldBytes() - previousBytes, false);
+        } else {
+            admitted.refuseAsMalformed(error);
+        }
+        if (error != null || part instanceof LastHttpContent) {
+            request = null;
+            context.fireChannelRead(admitted);
+        }
+    }
+
+    private static String describeBodyLimit() {
+        return "the body is larger than " + HttpApi.MAX_BODY_BYTES + " bytes";
     }
 }

@@ -6,9 +6,10 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_NOT_FOUND
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.shardfence.httpapi.InvalidInputException;
 import java.util.ArrayList;
@@ -25,53 +26,77 @@ record Router(RequestGuard guard, List<Route> routes) {
     /** No valid one comes near this, and parsing a long one would let readers occupy the event loop. */
     private static final int MAX_GET_BODY_BYTES = 8 << 10;
 
-    /** The future never completes exceptionally. {@code onCommand} runs if the route is one that changes the cluster. */
-    CompletableFuture<Response> routeRequest(FullHttpRequest request, String clientHost, Runnable onCommand) {
+    private static final int MAX_REASON_LENGTH = 200;
+
+    /** What the head of a request decides. */
+    sealed interface Match {}
+
+    record Refused(Response response) implements Match {}
+
+    record Admitted(Route route, Map<String, String> pathVariables, QueryStringDecoder target) implements Match {}
+
+    /** Needs no body, so that a request without credentials holds none. */
+    Match matchRequest(HttpRequest head) {
         try {
-            return dispatchRequest(request, clientHost, onCommand).exceptionally(Router::reportFailure);
-        } catch (InvalidInputException e) {
-            return completedFuture(Response.createError(OUTCOME_STATUS_INVALID, String.valueOf(e.getMessage())));
+            return findRoute(head);
         } catch (RuntimeException e) {
-            return completedFuture(reportFailure(e));
+            return new Refused(createFailureResponse(e));
         }
     }
 
-    private CompletableFuture<Response> dispatchRequest(
-            FullHttpRequest request, String clientHost, Runnable onCommand) {
-        Throwable decodeError = request.decoderResult().cause();
+    static Refused refuseMalformed(String reason) {
+        // Netty's message may quote a whole line of the input.
+        String shortReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+        return new Refused(Response.createError(OUTCOME_STATUS_INVALID, "malformed HTTP request: " + shortReason));
+    }
+
+    /** The future never completes exceptionally. */
+    static CompletableFuture<Response> runHandler(Match match, byte[] body, String clientHost) {
+        if (!(match instanceof Admitted admitted)) {
+            return completedFuture(((Refused) match).response());
+        }
+        try {
+            if (admitted.route().method().equals("GET") && body.length > MAX_GET_BODY_BYTES) {
+                throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
+            }
+            Request request = new Request(admitted.pathVariables(), decodeQuery(admitted.target()), body, clientHost);
+            return admitted.route().handler().handleRequest(request).exceptionally(Router::reportFailure);
+        } catch (RuntimeException e) {
+            return completedFuture(createFailureResponse(e));
+        }
+    }
+
+    private Match findRoute(HttpRequest head) {
+        Throwable decodeError = head.decoderResult().cause();
         if (decodeError != null) {
-            throw new InvalidInputException("malformed HTTP request: " + decodeError.getMessage());
+            return refuseMalformed(String.valueOf(decodeError.getMessage()));
         }
-        Response refusal = guard.checkSender(request.headers());
+        Response refusal = guard.checkSender(head.headers());
         if (refusal != null) {
-            return completedFuture(refusal);
+            return new Refused(refusal);
         }
-        QueryStringDecoder target = new QueryStringDecoder(request.uri());
-        // The codec omits the body of a response to HEAD.
-        String method = request.method().equals(HttpMethod.HEAD)
-                ? "GET"
-                : request.method().name();
-        if (method.equals("GET") && request.content().readableBytes() > MAX_GET_BODY_BYTES) {
-            throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
+        String expectation = head.headers().get(HttpHeaderNames.EXPECT);
+        if (expectation != null && !HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(expectation)) {
+            return new Refused(Response.createError(
+                    417,
+                    OUTCOME_STATUS_INVALID,
+                    "the Expect header must be 100-continue, not " + quoteInput(expectation)));
         }
+        QueryStringDecoder target = new QueryStringDecoder(head.uri());
+        String method =
+                head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
             Map<String, String> variables = route.path().matchPath(target.rawPath());
             if (variables != null && route.method().equals(method)) {
-                refusal = guard.checkToken(request.headers(), route.access());
-                if (route.access() == Route.Access.OPERATOR) {
-                    onCommand.run();
-                }
-                byte[] body = ByteBufUtil.getBytes(request.content());
-                return refusal != null
-                        ? completedFuture(refusal)
-                        : route.handler().handleRequest(new Request(variables, decodeQuery(target), body, clientHost));
+                refusal = guard.checkToken(head.headers(), route.access());
+                return refusal != null ? new Refused(refusal) : new Admitted(route, variables, target);
             }
             if (variables != null) {
                 allowedMethods.add(route.method());
             }
         }
-        return completedFuture(refuseTarget(target.rawPath(), String.join(", ", allowedMethods)));
+        return new Refused(refuseTarget(target.rawPath(), String.join(", ", allowedMethods)));
     }
 
     private static Map<String, List<String>> decodeQuery(QueryStringDecoder target) {
@@ -88,6 +113,12 @@ record Router(RequestGuard guard, List<Route> routes) {
         }
         return Response.createError(405, OUTCOME_STATUS_INVALID, quoteInput(path) + " accepts only " + allowedMethods)
                 .withHeader("Allow", allowedMethods);
+    }
+
+    private static Response createFailureResponse(RuntimeException failure) {
+        return failure instanceof InvalidInputException
+                ? Response.createError(OUTCOME_STATUS_INVALID, String.valueOf(failure.getMessage()))
+                : reportFailure(failure);
     }
 
     private static Response reportFailure(Throwable failure) {
