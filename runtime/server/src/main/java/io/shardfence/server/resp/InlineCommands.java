@@ -16,12 +16,15 @@ final class InlineCommands {
     private InlineCommands() {}
 
     /** Returns null for a blank line. {@code line} ends with its line feed. */
-    static @Nullable Request parseLine(ByteBuf line) {
+    static @Nullable Request parseLine(ByteBuf line, int maxArgumentCount) {
         List<ByteString> arguments = new ArrayList<>();
         while (line.isReadable()) {
             if (isWhitespace(line.getByte(line.readerIndex()))) {
                 line.skipBytes(1);
                 continue;
+            }
+            if (arguments.size() == maxArgumentCount) {
+                return new Request.Oversized("the arguments exceed the limit of " + maxArgumentCount);
             }
             ByteString argument = parseArgument(line);
             if (argument == null) {

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ final class RequestParser {
     /** A line that is longer than this, and not yet complete, needs a reservation. */
     private static final int SHORT_LINE_BYTES = 4 << 10;
 
-    private final IntPredicate memory;
+    private final ConnectionMemory memory;
     private List<ByteString> arguments = new ArrayList<>();
     private int missingArgumentCount;
     /** The bytes of the current argument that are still to be read, or INCOMPLETE before its header. */
@@ -41,11 +40,11 @@ final class RequestParser {
     private byte @Nullable [] argument;
     private long commandBytes;
     private boolean skipping;
+    private boolean skippingLine;
     private int reservedBytes;
     private boolean awaitingMemory;
 
-    /** {@code memory} reserves a number of bytes, or refuses. */
-    RequestParser(IntPredicate memory) {
+    RequestParser(ConnectionMemory memory) {
         this.memory = memory;
     }
 
@@ -64,7 +63,7 @@ final class RequestParser {
     }
 
     boolean isBetweenCommands() {
-        return missingArgumentCount == 0;
+        return missingArgumentCount == 0 && !skippingLine;
     }
 
     /** Consumes what it can of {@code input}, and returns the next request or null if more bytes are needed. */
@@ -82,10 +81,17 @@ final class RequestParser {
     }
 
     private @Nullable Request parseElement(ByteBuf input, boolean authenticated) {
-        if (missingArgumentCount > 0) {
+        if (skippingLine) {
+            int length = input.bytesBefore((byte) '\n');
+            skippingLine = length < 0;
+            input.skipBytes(skippingLine ? input.readableBytes() : length + 1);
+            return null;
+        } else if (missingArgumentCount > 0) {
             return argumentLength == INCOMPLETE ? parseBulkHeader(input, authenticated) : parseBulkBody(input);
         }
-        return input.getByte(input.readerIndex()) == '*' ? parseArrayHeader(input, authenticated) : parseInline(input);
+        return input.getByte(input.readerIndex()) == '*'
+                ? parseArrayHeader(input, authenticated)
+                : parseInline(input, authenticated);
     }
 
     private @Nullable Request parseArrayHeader(ByteBuf input, boolean authenticated) {
@@ -152,7 +158,7 @@ final class RequestParser {
     }
 
     private boolean reserveBytes(int byteCount) {
-        awaitingMemory = !memory.test(byteCount);
+        awaitingMemory = !memory.reserveBytes(byteCount);
         reservedBytes += awaitingMemory ? 0 : byteCount;
         return !awaitingMemory;
     }
@@ -185,20 +191,33 @@ final class RequestParser {
         return INCOMPLETE;
     }
 
-    private @Nullable Request parseInline(ByteBuf input) {
-        int length = input.bytesBefore(Math.min(MAX_INLINE_BYTES, input.readableBytes()), (byte) '\n');
+    private @Nullable Request parseInline(ByteBuf input, boolean authenticated) {
+        int maxBytes = authenticated ? MAX_INLINE_BYTES : MAX_UNAUTHENTICATED_BYTES;
+        int length = input.bytesBefore(Math.min(maxBytes, input.readableBytes()), (byte) '\n');
         if (length >= 0) {
-            // At most every other byte begins an argument.
-            return reserveBytes((length + 1) * ARGUMENT_OVERHEAD_BYTES / 2)
-                    ? InlineCommands.parseLine(input.readSlice(length + 1))
-                    : null;
-        } else if (input.readableBytes() > SHORT_LINE_BYTES
-                && reservedBytes < MAX_INLINE_BYTES
-                && !reserveBytes(MAX_INLINE_BYTES)) {
+            return parseLine(
+                    input, length + 1, authenticated ? MAX_ARGUMENT_COUNT : MAX_UNAUTHENTICATED_ARGUMENT_COUNT);
+        } else if (input.readableBytes() >= maxBytes) {
+            String reason = "inline command exceeds the limit of " + maxBytes + " bytes";
+            skippingLine = !authenticated;
+            return authenticated ? new Request.Malformed(reason) : new Request.Oversized(reason);
+        } else if (input.readableBytes() > SHORT_LINE_BYTES && reservedBytes < MAX_INLINE_BYTES) {
+            reserveBytes(MAX_INLINE_BYTES);
+        }
+        return null;
+    }
+
+    private @Nullable Request parseLine(ByteBuf input, int lineBytes, int maxArgumentCount) {
+        // At most every other byte begins an argument.
+        if (!reserveBytes(lineBytes + Math.min(maxArgumentCount, lineBytes / 2) * ARGUMENT_OVERHEAD_BYTES)) {
             return null;
         }
-        return input.readableBytes() < MAX_INLINE_BYTES
-                ? null
-                : new Request.Malformed("inline command exceeds the limit of " + MAX_INLINE_BYTES + " bytes");
+        Request request = InlineCommands.parseLine(input.readSlice(lineBytes), maxArgumentCount);
+        if (request == null) {
+            // No reply will release the reservation of a blank line.
+            memory.bytes.addBytes(-reservedBytes);
+            reservedBytes = 0;
+        }
+        return request;
     }
 }

@@ -28,7 +28,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(RespConnection.class);
 
     private static final int MAX_READ_BYTES = 16 << 10;
-    /** Reading stops at this much unparsed input, or at MAX_READ_BYTES once a quarter of the budget is used. */
+    /** Reading stops at this much unparsed input, or at MAX_READ_BYTES before AUTH and once a quarter of the budget is used. */
     private static final int MAX_INPUT_BYTES = 128 << 10;
 
     private static final int MAX_TURN_COMMAND_COUNT = 1_024;
@@ -62,7 +62,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.turnTrigger = router.turns().createTrigger(this::runTurn);
         this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
         this.dispatcher = new CommandDispatcher(router.keyspace(), handshake);
-        this.parser = new RequestParser(memory::reserveBytes);
+        this.parser = new RequestParser(memory);
         this.window = new OperationWindow(router.keyspace(), memory, turnTrigger);
         this.replies = new ReplyQueue(channel, memory, turnTrigger);
         this.history = new InputHistory(router.monitor());
@@ -95,7 +95,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         hasNewInput = true;
         countInputBytes();
         memory.bytes.recordInput();
-        int maxInputBytes = budget.getUsedBytes() < budget.getLimitBytes() / 4 ? MAX_INPUT_BYTES : MAX_READ_BYTES;
+        int maxInputBytes = handshake.isAuthenticated() && budget.getUsedBytes() < budget.getLimitBytes() / 4
+                ? MAX_INPUT_BYTES
+                : MAX_READ_BYTES;
         if (memory.bytes.isOverLimit() && input.readableBytes() > MAX_INPUT_BYTES + 2 * MAX_READ_BYTES) {
             // When a client closes, Netty reads all of its input, even while reading is off.
             abortConnection();
@@ -194,7 +196,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Returns whether it stopped for lack of input. */
     private boolean startCommands() {
         int commandCount = 0;
-        while (advanceStartingCommand() && !closing && window.hasCapacity() && replies.hasCapacity()) {
+        while (advanceStartingCommand() && !closing && hasCapacity()) {
             if (commandCount++ == MAX_TURN_COMMAND_COUNT) {
                 turnTrigger.run();
                 return false;
@@ -213,6 +215,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
         }
         return false;
+    }
+
+    /** A client without credentials gets no memory for replies that it does not read. */
+    private boolean hasCapacity() {
+        return window.hasCapacity() && replies.hasCapacity() && (handshake.isAuthenticated() || !replies.isWriting());
     }
 
     /** Frees the input that was parsed, or that will not be. */

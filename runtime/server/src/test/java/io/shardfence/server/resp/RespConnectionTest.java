@@ -138,6 +138,26 @@ class RespConnectionTest {
     }
 
     @Test
+    void blankLinesHoldNoMemory() {
+        connection.sendBytes("\n".repeat(100_000) + " ".repeat(10_000));
+
+        assertThat(connection.exchangeBytes("\r\n")).isEmpty();
+        assertThat(connection.budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void inlineCommandBeforeAuthHasTheLimitsOfAnArray() {
+        TestConnection guarded = new TestConnection(1, "secret");
+
+        assertThat(guarded.exchangeBytes("QUIT" + " a".repeat(RequestParser.MAX_UNAUTHENTICATED_ARGUMENT_COUNT) + "\n"))
+                .startsWith("-NOAUTH");
+        assertThat(guarded.exchangeBytes("AUTH secret" + " ".repeat(RequestParser.MAX_UNAUTHENTICATED_BYTES)))
+                .startsWith("-NOAUTH");
+        assertThat(guarded.exchangeBytes("QUIT\nAUTH secret\n")).isEqualTo("+OK\r\n");
+        assertThat(guarded.channel.isOpen()).isTrue();
+    }
+
+    @Test
     void quitRepliesInOrderAndRunsNothingAfterIt() {
         assertThat(connection.exchangeBytes("GET a\nQUIT\nSET a 1\n")).isEqualTo("$-1\r\n+OK\r\n");
         assertThat(connection.channel.isOpen()).isFalse();

@@ -4,6 +4,9 @@ import static io.shardfence.server.resp.TestConnection.encodeBulk;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,7 @@ class RespFuzzTest {
             "GET", "SET", "DEL", "MGET", "EXISTS", "SCAN", "AUTH", "HELLO", "CLIENT", "CONFIG", "COMMAND", "SELECT",
             "ECHO", "PING", "INFO", "NX", "MATCH", "COUNT", "TYPE", "SETNAME", "0", "2", "a", "*", "[a-", "\\", "\"\\x",
             "'\\", "");
+    private static final int MAX_UNAUTHENTICATED_MEMORY_BYTES = 256 << 10;
     private static final String SYNTAX_BYTES = "*$\r\n -019\"'\\\0\u00ff";
 
     @Test
@@ -62,6 +66,39 @@ class RespFuzzTest {
                     .as("seed %d", seed)
                     .isEqualTo(!replies.contains("-ERR Protocol error"));
             assertThat(sendInFragments(input, random)).as("seed %d", seed).isEqualTo(replies);
+            connection.channel.finishAndReleaseAll();
+            assertThat(connection.budget.getUsedBytes()).as("seed %d", seed).isZero();
+        }
+    }
+
+    /** Each connection repeats a few fragments, and half of them never read. */
+    @Test
+    void repeatedInputBeforeAuthStaysWithinAFixedAmountOfMemory() {
+        List<String> fragments =
+                List.of("\n", " \r\n", "*0\r\n", " ", "a ", "a", "PING\n", "*99999\r\n", "$1\r\na\r\n", "$9999\r\n");
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            TestConnection connection = new TestConnection(seed, "secret");
+            UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
+            connection.channel.config().setAllocator(allocator);
+            if (random.nextBoolean()) {
+                connection.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                    @Override
+                    public void flush(ChannelHandlerContext context) {}
+                });
+            }
+            for (int index = 0; index < 20 && connection.channel.config().isAutoRead(); index++) {
+                String fragment = random.nextInt(8) == 0
+                        ? createMutatedInput(random)
+                        : fragments.get(random.nextInt(fragments.size()));
+                connection.exchangeBytes(fragment.repeat(1 + random.nextInt(1 + 8_000 / fragment.length())));
+
+                assertThat(connection.budget.getUsedBytes())
+                        .as("seed %d", seed)
+                        .isLessThan(MAX_UNAUTHENTICATED_MEMORY_BYTES)
+                        .isGreaterThanOrEqualTo(allocator.metric().usedHeapMemory()
+                                + allocator.metric().usedDirectMemory());
+            }
             connection.channel.finishAndReleaseAll();
             assertThat(connection.budget.getUsedBytes()).as("seed %d", seed).isZero();
         }
