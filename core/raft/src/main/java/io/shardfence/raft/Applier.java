@@ -72,7 +72,7 @@ final class Applier {
     }
 
     boolean hasUsableState() {
-        return hasState && !rebuildRequested;
+        return hasState && !rebuildRequested && !group.divergence.isConfirmed();
     }
 
     /** Returns whether the stored state is unusable only in part, so that it may hold the last good copy of a row. */
@@ -219,6 +219,7 @@ final class Applier {
         }
         appliedIndex = applied.getIndex();
         group.state.commitIndex = Math.max(group.state.commitIndex, appliedIndex);
+        group.divergence.onStateDiscarded(appliedIndex);
         if (hasState) {
             hasState = false;
             host.machineFactory.onMissingState(group.id, group);
@@ -255,6 +256,7 @@ final class Applier {
         if (!Payloads.isCommand(payload)) {
             markApplied(index, payload);
             group.log.memberships.removeSuperseded(index);
+            group.log.branches.removeSuperseded(index);
             reportLeadership();
             return true;
         }
@@ -272,7 +274,7 @@ final class Applier {
         }
         paused = false;
         markApplied(index, payload);
-        target.apply(index, group.log.getTerm(index), command, context);
+        target.apply(index, LeadershipIds.getTerm(group.log.getTerm(index)), command, context);
         return true;
     }
 

@@ -5,8 +5,8 @@ import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.RaftVoteReply;
 import io.shardfence.protocol.wire.RaftVoteRequest;
 import java.util.Comparator;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,7 @@ final class Election {
             onPreVoteRequest(peer, term, position, request);
         } else if (term == group.getTerm()
                 && (group.state.votedFor == HardState.NO_VOTE || group.state.votedFor == peer)
-                && mayVoteFor(position)) {
+                && mayVoteFor(position, request)) {
             saveVote(peer, () -> sendReply(peer, request, term == group.getTerm()));
         } else {
             sendReply(peer, request, false);
@@ -115,7 +115,7 @@ final class Election {
 
     void onVoteReply(int peer, RaftVoteReply reply) {
         if (reply.getGranted()) {
-            countGrant(peer, reply.getBallotId());
+            countGrant(peer, reply.getBallotId(), reply.getNeedsBranch());
         }
     }
 
@@ -132,7 +132,7 @@ final class Election {
         LogPosition ownPosition = group.log.getLastPosition();
         boolean betterCandidate =
                 !position.isAtLeast(ownPosition) || (position.equals(ownPosition) && hasPriorityOver(peer));
-        boolean granted = available && !betterCandidate && term >= group.getTerm() && mayVoteFor(position);
+        boolean granted = available && !betterCandidate && term >= group.getTerm() && mayVoteFor(position, request);
         sendReply(peer, request, granted);
         if (granted && (preVotes == null || peer < host.nodeId || !position.equals(ownPosition))) {
             // Of two simultaneous candidates exactly one yields, so that the vote is not split.
@@ -152,8 +152,11 @@ final class Election {
         return leaderLost && preVoteCount < 2 && host.peers.isLessWarmedUp(peer, host.nodeId) && canCampaign();
     }
 
-    private boolean mayVoteFor(LogPosition position) {
-        return position.isAtLeast(group.log.getLastPosition()) && group.recovery.mayVoteFor(position);
+    private boolean mayVoteFor(LogPosition position, RaftVoteRequest request) {
+        return position.isAtLeast(group.log.getLastPosition())
+                && group.recovery.mayVoteFor(position)
+                && group.divergence.isSameHistory(request.getBranchesList())
+                && !group.divergence.isConfirmed();
     }
 
     /**
@@ -165,6 +168,7 @@ final class Election {
                 && (group.getVoters().contains(host.nodeId) || preVoteCount >= LEARNER_DELAY_PRE_VOTES)
                 && unsyncedVoteCount == 0
                 && !group.snapshotReceiver.isReplacingLog()
+                && !group.divergence.isConfirmed()
                 && !host.declinesLeadership();
     }
 
@@ -173,7 +177,7 @@ final class Election {
         scheduleRetry();
         if (canCampaign()) {
             preVotes = openBallot(true);
-            countGrant(host.nodeId, preVotes.id());
+            countGrant(host.nodeId, preVotes.id(), false);
         }
     }
 
@@ -182,7 +186,7 @@ final class Election {
         // The requests do not wait for the disk, but the own vote counts only when it is durable.
         Ballot ballot = openBallot(false);
         votes = ballot;
-        saveVote(host.nodeId, () -> countGrant(host.nodeId, ballot.id()));
+        saveVote(host.nodeId, () -> countGrant(host.nodeId, ballot.id(), group.divergence.needsBranch(host.nodeId)));
     }
 
     private void saveVote(int candidate, Runnable onDurable) {
@@ -198,13 +202,14 @@ final class Election {
     }
 
     private Ballot openBallot(boolean preVote) {
-        Ballot ballot = new Ballot(host.environment.random().nextLong(), new TreeSet<>());
+        Ballot ballot = new Ballot(host.environment.random().nextLong(), new TreeMap<>());
         LogPosition position = group.log.getLastPosition();
         RaftVoteRequest request = RaftVoteRequest.newBuilder()
                 .setBallotId(ballot.id())
                 .setPreVote(preVote)
                 .setLastIndex(position.index())
                 .setLastTerm(position.term())
+                .addAllBranches(group.log.branches.getLatest())
                 .build();
         for (int voter : group.getVoters()) {
             if (voter != host.nodeId) {
@@ -214,25 +219,30 @@ final class Election {
         return ballot;
     }
 
-    private void countGrant(int node, long ballotId) {
-        if (isWonAfterGrant(preVotes, node, ballotId)) {
+    private void countGrant(int node, long ballotId, boolean needsBranch) {
+        if (isWonAfterGrant(preVotes, node, ballotId, needsBranch)) {
             startVote();
-        } else if (isWonAfterGrant(votes, node, ballotId)) {
-            group.becomeLeader();
+        } else if (votes != null && isWonAfterGrant(votes, node, ballotId, needsBranch)) {
+            group.becomeLeader(
+                    LeadershipIds.createId(group.getTerm(), (int) ballotId),
+                    votes.grants().containsValue(true));
         }
     }
 
-    private boolean isWonAfterGrant(@Nullable Ballot ballot, int node, long ballotId) {
+    private boolean isWonAfterGrant(@Nullable Ballot ballot, int node, long ballotId, boolean needsBranch) {
         if (ballot == null || ballot.id() != ballotId) {
             return false;
         }
-        ballot.grants().add(node);
-        return ballot.grants().contains(host.nodeId) && Quorums.hasQuorum(group.getVoters(), ballot.grants()::contains);
+        ballot.grants().put(node, needsBranch);
+        return ballot.grants().containsKey(host.nodeId)
+                && Quorums.hasQuorum(group.getVoters(), ballot.grants()::containsKey);
     }
 
     private void sendReply(int peer, RaftVoteRequest request, boolean granted) {
-        RaftVoteReply.Builder reply =
-                RaftVoteReply.newBuilder().setBallotId(request.getBallotId()).setGranted(granted);
+        RaftVoteReply.Builder reply = RaftVoteReply.newBuilder()
+                .setBallotId(request.getBallotId())
+                .setGranted(granted)
+                .setNeedsBranch(group.divergence.needsBranch(peer));
         group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setVoteReply(reply));
     }
 
@@ -282,5 +292,6 @@ final class Election {
 
     private record EarlyPreVote(int peer, long term, RaftVoteRequest request, long timeMs) {}
 
-    private record Ballot(long id, Set<Integer> grants) {}
+    /** {@code grants} tells for each elector whether it requires a branch. */
+    private record Ballot(long id, Map<Integer, Boolean> grants) {}
 }

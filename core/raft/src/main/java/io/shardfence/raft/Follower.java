@@ -4,11 +4,18 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftAppendReply;
+import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftLeadership;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftProgress;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts the leader's entries, and acknowledges them with at most one reply in each turn. */
 final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
     private final RaftGroup group;
     private final HostContext host;
     /** The log equals that of the present term's leader up to this index. */
@@ -19,6 +26,12 @@ final class Follower {
     private long readSequence;
     private boolean replyDue;
     private boolean heardSinceAudit;
+    /** That of the present term's leader, or 0. */
+    private long leadershipId;
+
+    private @Nullable RaftLeadership leadership;
+    /** The present term's leader lacks an entry that is committed here. */
+    private boolean diverged;
 
     Follower(RaftGroup group, HostContext host) {
         this.group = group;
@@ -31,21 +44,43 @@ final class Follower {
         epoch = 0;
         readSequence = 0;
         replyDue = false;
+        leadershipId = 0;
+        leadership = null;
+        diverged = false;
+    }
+
+    /** Returns whether the present term's leader is known to lack the {@code committed} entry. */
+    boolean contradictsLeader(RaftAppliedState committed) {
+        return leadership != null && Divergence.contradicts(leadership, leadershipId, committed);
     }
 
     void onAppend(int peer, RaftMessage message) {
         long term = message.getTerm();
         RaftAppend append = message.getAppend();
+        if (term == group.getTerm()
+                && (group.getLeaderRole() != null || (leadershipId != 0 && leadershipId != append.getLeadershipId()))) {
+            // One of them was elected by voters that recover --trust-disks had made forget the other.
+            LOG.warn("node {} ends term {} of group {}, which has two leaders", host.nodeId, term, group.id);
+            group.enterTerm(term + 1);
+        }
         if (term < group.getTerm()) {
             sendReply(peer, RaftAppendReply.newBuilder().setRejected(true));
             return;
         }
-        if (group.getLeaderRole() != null) {
-            throw new IllegalStateException(
-                    "nodes " + peer + " and " + host.nodeId + " both lead group " + group.id + " in term " + term);
-        }
         group.setLeader(peer);
         heardSinceAudit = true;
+        leadershipId = append.getLeadershipId();
+        if (append.hasLeadership()) {
+            leadership = append.getLeadership();
+        }
+        if (isDiverged() || contradictsCommitted(append)) {
+            reportDivergence(append);
+            return;
+        }
+        if (leadership == null) {
+            sendRejection(peer, append);
+            return;
+        }
         readSequence = Math.max(readSequence, append.getReadSequence());
         if (message.hasRetention()) {
             group.retention.setNeeds(message.getRetention());
@@ -108,7 +143,6 @@ final class Follower {
         for (ByteString payload : append.getPayloadsList()) {
             index++;
             if (index >= log.getBaseIndex() && !log.contains(index, append.getEntryTerm())) {
-                checkUncommitted(index);
                 group.writeEntry(index, append.getEntryTerm(), payload);
             }
         }
@@ -124,10 +158,13 @@ final class Follower {
 
     private void rejectAppend(int peer, RaftAppend append) {
         host.hitProbe(RaftProbe.APPEND_REJECTED);
-        checkUncommitted(append.getPreviousIndex());
         if (append.getStartsAtBase()) {
             group.snapshotReceiver.onLogGap(append.getPreviousIndex());
         }
+        sendRejection(peer, append);
+    }
+
+    private void sendRejection(int peer, RaftAppend append) {
         RaftLog log = group.log;
         long hintIndex =
                 Math.max(log.getBaseIndex(), log.findLastIndex(append.getPreviousIndex(), append.getPreviousTerm()));
@@ -150,12 +187,34 @@ final class Follower {
         }
     }
 
-    private void checkUncommitted(long index) {
-        if (index <= group.state.commitIndex) {
-            throw new IllegalStateException("the leader of group " + group.id + " in term " + group.getTerm()
-                    + " contradicts committed entry " + index + " of node " + host.nodeId
-                    + "; if the group went on through recover --trust-disks, empty this node's data directory");
+    /** Acknowledges nothing, not even a read. A leader whose own history has lost thereby loses its quorum. */
+    private void reportDivergence(RaftAppend append) {
+        diverged = true;
+        receivedIndex = 0;
+        readSequence = 0;
+        if (append.hasRebuildFloor()) {
+            group.divergence.confirm(append.getRebuildFloor());
         }
+        requestReply();
+    }
+
+    private boolean isDiverged() {
+        return diverged || group.divergence.isConfirmed();
+    }
+
+    /** Returns whether {@code append} shows another entry than this log has at an index that is committed here. */
+    private boolean contradictsCommitted(RaftAppend append) {
+        long previousIndex = append.getPreviousIndex();
+        long lastIndex = Math.min(previousIndex + append.getPayloadsCount(), group.state.commitIndex);
+        return differsAt(previousIndex, append.getPreviousTerm())
+                || (lastIndex > previousIndex && differsAt(lastIndex, append.getEntryTerm()))
+                || (append.hasLeadership() && contradictsLeader(group.log.describeEntry(group.state.commitIndex)));
+    }
+
+    private boolean differsAt(long index, long leadershipId) {
+        return index >= group.log.getBaseIndex()
+                && index <= group.state.commitIndex
+                && group.log.getTerm(index) != leadershipId;
     }
 
     private long getDurableIndex() {
@@ -164,8 +223,9 @@ final class Follower {
 
     private void sendReply(int peer, RaftAppendReply.Builder reply) {
         reply.setReadSequence(readSequence)
-                .setRecovering(!group.recovery.hasEnoughAnswers())
-                .setRecoveryComplete(group.recovery.isComplete());
+                .setDiverged(isDiverged())
+                .setRecovering(!group.recovery.hasEnoughAnswers() || (diverged && !group.divergence.isConfirmed()))
+                .setRecoveryComplete(group.recovery.isComplete() && !isDiverged());
         group.send(
                 peer,
                 group.getAppendLane(),
@@ -183,6 +243,10 @@ final class Follower {
                 .setBehind(behind || (group.recovery.isComplete() && !group.recovery.hasAppliedRecoveredLog()))
                 .setOutOfSpace(host.checkOutOfSpace())
                 .setLogFull(behind && group.log.getUnappliedBytes() > host.budget.backlogBytes());
+        if (isDiverged()) {
+            // Its indexes mean nothing in the leader's log.
+            progress.clearAppliedIndex().clearFlushedIndex().setLacksState(true).setBehind(true);
+        }
         if (group.snapshotReceiver.needsSnapshot()) {
             progress.setRebuild(group.snapshotReceiver.describeRebuild());
         }

@@ -3,6 +3,7 @@ package io.shardfence.raft;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftAppendReply;
+import io.shardfence.protocol.wire.RaftLeadership;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.RaftProgress;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Leader {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
+    final long leadershipId;
     /** The index of this term's first entry. */
     final long firstIndex;
 
@@ -35,12 +37,14 @@ final class Leader {
     private final Int2ObjectLinkedOpenHashMap<Replicator> replicators = new Int2ObjectLinkedOpenHashMap<>();
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private final Stopwatch quorumLoss = new Stopwatch();
+    private long servingIndex = Long.MAX_VALUE;
     private long lastEpoch;
     private boolean fullLogNeeded;
     private boolean fullDiskNeeded;
     private boolean throttled;
 
-    Leader(RaftGroup group, HostContext host) {
+    Leader(RaftGroup group, HostContext host, long leadershipId) {
+        this.leadershipId = leadershipId;
         this.group = group;
         this.host = host;
         firstIndex = group.log.getLastIndex() + 1;
@@ -50,14 +54,37 @@ final class Leader {
         membershipDriver = new MembershipDriver(this, group, host);
     }
 
-    void start() {
+    void start(boolean startsBranch) {
         updateReplicators();
-        append(Payloads.NO_OP, null);
+        if (startsBranch) {
+            host.hitProbe(RaftProbe.BRANCH_STARTED);
+            append(Payloads.BRANCH_START, null);
+        } else {
+            servingIndex = firstIndex;
+            append(Payloads.NO_OP, null);
+        }
+    }
+
+    /** Returns the index of the entry that must be committed before this leader answers anything. */
+    long getServingIndex() {
+        return servingIndex;
+    }
+
+    /** Returns whether a proposal could commit before a quorum knows that this leader's branch is committed. */
+    boolean awaitsBranchCommit() {
+        return servingIndex == Long.MAX_VALUE;
+    }
+
+    RaftLeadership describeLeadership() {
+        return RaftLeadership.newBuilder()
+                .setFirstIndex(firstIndex)
+                .addAllBranches(group.log.branches.getLatest())
+                .build();
     }
 
     void append(ByteString payload, @Nullable Object context) {
         long index = group.log.getLastIndex() + 1;
-        group.writeEntry(index, group.getTerm(), payload);
+        group.writeEntry(index, leadershipId, payload);
         if (context != null) {
             proposals.add(new Proposal(index, context));
         }
@@ -200,6 +227,10 @@ final class Leader {
         long index = getQuorumValue(group.log.getDurableIndex(), Replicator::getCountedIndex);
         if (index >= firstIndex) {
             group.commitThrough(index, false);
+            if (awaitsBranchCommit()) {
+                append(Payloads.BRANCH_CONFIRMATION, null);
+                servingIndex = group.log.getLastIndex();
+            }
         }
     }
 
@@ -222,7 +253,7 @@ final class Leader {
         // A follower that was not sent these yet reads the disk, so that it cannot take the cache from other groups.
         group.log.releaseCacheThrough(appliedIndex);
         removeContextsBefore(appliedIndex + 1);
-        if (reads.hasRounds()) {
+        if (reads.hasRounds() && appliedIndex >= servingIndex) {
             reads.completeReads(getQuorumValue(Long.MAX_VALUE, Replicator::getCountedReadSequence), appliedIndex);
         }
     }

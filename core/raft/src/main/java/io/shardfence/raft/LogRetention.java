@@ -8,6 +8,7 @@ final class LogRetention {
     private final HostContext host;
     private RaftRetention needs = RaftRetention.getDefaultInstance();
     private long flushedIndex;
+    private int resetCount;
 
     LogRetention(RaftGroup group, HostContext host, long flushedIndex) {
         this.group = group;
@@ -32,13 +33,20 @@ final class LogRetention {
     /** Returns the task to run when the flush that starts now is durable. */
     Runnable prepareFlush() {
         long index = group.applier.getAppliedIndex();
+        int resetCountAtStart = resetCount;
         return () -> {
-            if (index > flushedIndex && !group.isClosed()) {
+            if (index > flushedIndex && resetCount == resetCountAtStart && !group.isClosed()) {
                 flushedIndex = index;
                 group.follower.requestReply();
                 compactLog();
             }
         };
+    }
+
+    /** Also voids the flush that is running, whose index belongs to a history that was replaced. */
+    void resetFlushedIndex() {
+        flushedIndex = 0;
+        resetCount++;
     }
 
     void setNeeds(RaftRetention newNeeds) {

@@ -32,6 +32,10 @@ final class MessageDispatcher {
             group.enterTerm(message.getTerm());
         }
         long term = message.getTerm();
+        if (term <= group.getTerm() && !message.hasSignal()) {
+            // A resignation repeats the receiver's term.
+            group.divergence.recordTerm(peer, term);
+        }
         Leader leader = term == group.getTerm() ? group.getLeaderRole() : null;
         switch (message.getBodyCase()) {
             case APPEND -> group.follower.onAppend(peer, message);

@@ -9,11 +9,16 @@ final class Payloads {
     private static final byte TYPE_NO_OP = 1;
     private static final byte TYPE_COMMAND = 2;
     private static final byte TYPE_MEMBERSHIP = 3;
+    private static final byte TYPE_BRANCH_START = 4;
+    private static final byte TYPE_BRANCH_CONFIRMATION = 5;
 
     /** Approximates the cost of an entry beyond its payload, so that byte limits also bound the entry count. */
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
     static final ByteString NO_OP = encode(TYPE_NO_OP, ByteString.EMPTY);
+    static final ByteString BRANCH_START = encode(TYPE_BRANCH_START, ByteString.EMPTY);
+    /** States that the preceding {@link #BRANCH_START} is committed, which its holders then know after a restart. */
+    static final ByteString BRANCH_CONFIRMATION = encode(TYPE_BRANCH_CONFIRMATION, ByteString.EMPTY);
 
     private Payloads() {}
 
@@ -31,6 +36,14 @@ final class Payloads {
 
     static boolean isMembership(byte tag) {
         return tag == TYPE_MEMBERSHIP;
+    }
+
+    static boolean isBranchStart(byte tag) {
+        return tag == TYPE_BRANCH_START;
+    }
+
+    static boolean isBranchConfirmation(byte tag) {
+        return tag == TYPE_BRANCH_CONFIRMATION;
     }
 
     static ByteString getBody(ByteString payload) {

@@ -34,6 +34,7 @@ final class RaftGroup implements Replica {
     final Follower follower;
     final Recovery recovery;
     final Revocation revocation;
+    final Divergence divergence;
     final SnapshotSender snapshotSender;
     final SnapshotReceiver snapshotReceiver;
     final IntactCopies intactCopies;
@@ -57,6 +58,7 @@ final class RaftGroup implements Replica {
         follower = new Follower(this, host);
         recovery = new Recovery(this, host);
         revocation = new Revocation(this, host);
+        divergence = new Divergence(this, host);
         snapshotSender = new SnapshotSender(this, host);
         snapshotReceiver = new SnapshotReceiver(this, host, checkpoint.getRebuild());
         intactCopies = new IntactCopies(this, host);
@@ -65,13 +67,17 @@ final class RaftGroup implements Replica {
 
     void restoreLog(LogStore.RecoveredLog stored, RaftHardState storedState, RaftCheckpoint checkpoint) {
         RaftAppliedState applied = checkpoint.getApplied();
-        log.restore(stored, new LogPosition(storedState.getBaseTerm(), storedState.getBaseIndex()), applied);
+        long confirmedIndex =
+                log.restore(stored, new LogPosition(storedState.getBaseTerm(), storedState.getBaseIndex()), applied);
         // The saved commit index may belong to a snapshot that was lost, and then says nothing about this log.
         boolean commitIndexValid = log.contains(storedState.getCommitIndex(), storedState.getCommitTerm());
         state.commitIndex = Math.max(applied.getIndex(), commitIndexValid ? storedState.getCommitIndex() : 0);
+        state.commitIndex = Math.max(state.commitIndex, confirmedIndex);
         state.initialized &= log.getLastIndex() > 0;
         // The state store may be ahead of the log store.
-        long term = Math.max(checkpoint.getCurrentTerm(), log.getLastPosition().term());
+        long term = Math.max(
+                checkpoint.getCurrentTerm(),
+                LeadershipIds.getTerm(log.getLastPosition().term()));
         if (term > state.term) {
             state.term = term;
             state.votedFor = HardState.ABSTAINED;
@@ -121,7 +127,9 @@ final class RaftGroup implements Replica {
 
     @Override
     public boolean isLeader() {
-        return leaderRole != null && applier.hasUsableState() && applier.getAppliedIndex() >= leaderRole.firstIndex;
+        return leaderRole != null
+                && applier.hasUsableState()
+                && applier.getAppliedIndex() >= leaderRole.getServingIndex();
     }
 
     @Override
@@ -142,6 +150,7 @@ final class RaftGroup implements Replica {
     @Override
     public boolean propose(ByteString command, @Nullable Object context) {
         if (leaderRole == null
+                || leaderRole.awaitsBranchCommit()
                 || isTransferring()
                 || !applier.hasUsableState()
                 || leaderRole.isThrottled()
@@ -268,6 +277,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getAppliedLeadershipId() {
+        return log.getTerm(applier.getAppliedIndex());
+    }
+
+    @Override
     public long getDurableAppliedIndex() {
         return retention.getFlushedIndex();
     }
@@ -298,15 +312,15 @@ final class RaftGroup implements Replica {
         saveState();
     }
 
-    void becomeLeader() {
+    void becomeLeader(long leadershipId, boolean startsBranch) {
         LOG.debug("node {} leads group {} in term {}", host.nodeId, id, state.term);
         host.electionCount++;
         if (!applier.hasState()) {
             host.hitProbe(RaftProbe.ELECTED_WITHOUT_STATE);
         }
         setLeader(host.nodeId);
-        leaderRole = new Leader(this, host);
-        leaderRole.start();
+        leaderRole = new Leader(this, host, leadershipId);
+        leaderRole.start(startsBranch);
     }
 
     void setLeader(int node) {

@@ -7,9 +7,11 @@ import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftMembership;
 import org.jspecify.annotations.Nullable;
 
-/** One group's log. It holds the entries after {@code baseIndex}, and knows the term of that index too. */
+/** One group's log. It holds the entries after {@code baseIndex}, and knows the term of that index too. Every
+ * term here is a {@link LeadershipIds leadership id}. */
 final class RaftLog {
     final MembershipHistory memberships = new MembershipHistory();
+    final BranchHistory branches = new BranchHistory();
 
     private final int groupId;
     private final HostContext host;
@@ -29,18 +31,22 @@ final class RaftLog {
         terms.reset(0, 0);
     }
 
-    /** Joins the stored log to the stored state. If they do not connect, the state wins. */
-    void restore(LogStore.RecoveredLog stored, LogPosition savedBase, RaftAppliedState applied) {
+    /** Joins the stored log to the stored state. If they do not connect, the state wins. Returns the index of the
+     * newest branch that the log calls committed, or 0. */
+    long restore(LogStore.RecoveredLog stored, LogPosition savedBase, RaftAppliedState applied) {
         resetTo(applied);
         long[] storedTerms = stored.terms();
         long firstIndex = stored.firstIndex();
         long offset = applied.getIndex() - firstIndex;
         if (offset < -1
                 || offset >= storedTerms.length
-                || (offset >= 0 && storedTerms[(int) offset] != applied.getTerm())) {
+                || (offset >= 0 && storedTerms[(int) offset] != applied.getTerm())
+                || (offset == -1
+                        && storedTerms.length > 0
+                        && !LeadershipIds.canFollow(storedTerms[0], applied.getTerm()))) {
             host.hitProbe(RaftProbe.LOG_RESET_AT_START);
             resetStore();
-            return;
+            return 0;
         }
         if (offset >= 0 && savedBase.index() == firstIndex - 1) {
             baseIndex = savedBase.index();
@@ -50,17 +56,23 @@ final class RaftLog {
             baseIndex = firstIndex == 1 ? 0 : firstIndex;
             terms.reset(baseIndex, firstIndex == 1 ? 0 : storedTerms[0]);
         }
+        long confirmedIndex = 0;
         for (int position = 0; position < storedTerms.length; position++) {
             long index = firstIndex + position;
             terms.append(index, storedTerms[position]);
             if (index > applied.getIndex() && Payloads.isMembership(stored.tags()[position])) {
                 addMembership(host.logStore.read(groupId, index));
+            } else if (index > applied.getIndex() && Payloads.isBranchStart(stored.tags()[position])) {
+                branches.add(index, storedTerms[position]);
+            } else if (index > applied.getIndex() && Payloads.isBranchConfirmation(stored.tags()[position])) {
+                confirmedIndex = branches.getLatestIndex();
             }
         }
         lastIndex = firstIndex + storedTerms.length - 1;
         durableIndex = lastIndex;
         cache.reset(lastIndex + 1);
         unappliedBytes = host.logStore.getPayloadByteCount(groupId, applied.getIndex() + 1, lastIndex + 1);
+        return confirmedIndex;
     }
 
     long getBaseIndex() {
@@ -101,6 +113,7 @@ final class RaftLog {
                 .setIndex(index)
                 .setTerm(getTerm(index))
                 .setMembership(memberships.getAt(index))
+                .addAllBranches(branches.getThrough(index))
                 .build();
     }
 
@@ -135,6 +148,8 @@ final class RaftLog {
         unappliedBytes += payload.size();
         if (Payloads.isMembership(LogStore.getTag(payload))) {
             addMembership(payload);
+        } else if (Payloads.isBranchStart(LogStore.getTag(payload))) {
+            branches.add(index, term);
         }
     }
 
@@ -184,6 +199,7 @@ final class RaftLog {
         terms.reset(baseIndex, applied.getTerm());
         cache.reset(baseIndex + 1);
         memberships.reset(applied.getMembership());
+        branches.reset(applied.getBranchesList());
         host.peers.invalidateMembers();
     }
 
@@ -207,6 +223,7 @@ final class RaftLog {
         terms.removeAfter(index);
         cache.removeAfter(index);
         memberships.removeAfter(index);
+        branches.removeAfter(index);
         host.peers.invalidateMembers();
     }
 }

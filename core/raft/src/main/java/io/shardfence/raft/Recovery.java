@@ -166,7 +166,7 @@ final class Recovery {
         disks.forEach((node, disk) -> waiting.addDisksBuilder()
                 .setNode(node)
                 .setLastIndex(disk.getLastIndex())
-                .setLastTerm(disk.getLastTerm())
+                .setLastTerm(LeadershipIds.getTerm(disk.getLastTerm()))
                 .setStatus(disk.getDiskStatus()));
         List<Integer> voters = List.copyOf(getPresumedVoters());
         for (int node : voters) {
@@ -239,7 +239,9 @@ final class Recovery {
     void onReply(int peer, RaftRecoveryReply reply) {
         if (!isComplete() && reply.getRequestId() == requestId) {
             answers.put(peer, reply);
-            if (reply.getCommitted().getIndex() > reportedCommit.getIndex()) {
+            discardForeignCommit();
+            if (group.divergence.isSameHistory(reply.getCommitted().getBranchesList())
+                    && !getPosition(reportedCommit).isAtLeast(getPosition(reply.getCommitted()))) {
                 reportedCommit = reply.getCommitted();
             }
             evaluateAnswers();
@@ -249,6 +251,11 @@ final class Recovery {
     /** Forgets the answer of {@code node}, which has restarted and may no longer know this replica's incarnation. */
     void discardAnswer(int node) {
         answers.remove(node);
+    }
+
+    /** The diverged log was emptied for the snapshot at {@code index}, which includes all that this replica acknowledged. */
+    void onLogReplaced(long index) {
+        recoveredIndex = Math.min(recoveredIndex, index);
     }
 
     void onLogDurable() {
@@ -301,6 +308,7 @@ final class Recovery {
 
     /** Any sufficient set of answers is safe, so this takes the one with the lowest floor. */
     private void evaluateAnswers() {
+        discardForeignCommit();
         List<Map.Entry<Integer, RaftRecoveryReply>> sorted = new ArrayList<>(answers.entrySet());
         sorted.sort(Comparator.comparing(answer -> getPosition(answer.getValue())));
         Map<Integer, RaftRecoveryReply> subset = new TreeMap<>();
@@ -309,7 +317,7 @@ final class Recovery {
                 subset.put(sorted.get(count - 1).getKey(), sorted.get(count - 1).getValue());
             }
             RaftRecoveryReply best = findBest(subset.values());
-            if (reachesReportedCommit(getPosition(best)) && areSufficient(subset, best)) {
+            if (reachesReportedCommit(getPosition(best)) && !isAmbiguous(best) && areSufficient(subset, best)) {
                 if (isResuming()) {
                     // These peers allow an ordinary recovery, which needs no coordinator.
                     startNewIncarnation();
@@ -319,6 +327,22 @@ final class Recovery {
                 return;
             }
         }
+    }
+
+    /** The replica may have committed a branch since it was told of that entry. */
+    private void discardForeignCommit() {
+        if (!group.divergence.isSameHistory(reportedCommit.getBranchesList())) {
+            reportedCommit = RaftAppliedState.getDefaultInstance();
+        }
+    }
+
+    /** An empty disk cannot tell which of two histories it has supported, so it waits until a leader has decided. */
+    private boolean isAmbiguous(RaftRecoveryReply best) {
+        return !group.state.initialized
+                && answers.values().stream()
+                        .map(answer -> answer.getCommitted().getBranchesList())
+                        .filter(group.divergence::isSameHistory)
+                        .anyMatch(committed -> !BranchHistory.containsAll(best.getBranchesList(), committed));
     }
 
     /** Also adopts a proof that it relies on, because the peer may need it for its own recovery. */
@@ -382,10 +406,13 @@ final class Recovery {
         group.saveState(() -> unsyncedSaveCount--);
     }
 
-    /** Returns the most up-to-date log among {@code replies} and this replica's own. */
+    /** Returns the most up-to-date log among {@code replies} and this replica's own. One that lacks a committed branch holds no later committed entry. */
     private RaftRecoveryReply findBest(Collection<RaftRecoveryReply> replies) {
         RaftRecoveryReply best = describeOwnLog();
         for (RaftRecoveryReply reply : replies) {
+            if (!group.divergence.isSameHistory(reply.getBranchesList())) {
+                continue;
+            }
             int order = getPosition(reply).compareTo(getPosition(best));
             // Of two equal logs, the one with fewer memberships knows that the newest is committed.
             if (order > 0 || (order == 0 && reply.getMembershipsCount() < best.getMembershipsCount())) {
@@ -400,6 +427,7 @@ final class Recovery {
         return RaftRecoveryReply.newBuilder()
                 .setLastIndex(position.index())
                 .setLastTerm(position.term())
+                .addAllBranches(group.log.branches.getLatest())
                 .addAllMemberships(group.log.memberships.getActive(group.state.commitIndex))
                 .build();
     }
@@ -422,12 +450,12 @@ final class Recovery {
     }
 
     private boolean reachesReportedCommit(LogPosition position) {
-        return position.isAtLeast(new LogPosition(reportedCommit.getTerm(), reportedCommit.getIndex()));
+        return position.isAtLeast(getPosition(reportedCommit));
     }
 
     private RaftAppliedState getKnownCommit() {
-        long commitIndex = group.state.commitIndex;
-        return commitIndex >= reportedCommit.getIndex() ? group.log.describeEntry(commitIndex) : reportedCommit;
+        RaftAppliedState ownCommit = group.log.describeEntry(group.state.commitIndex);
+        return reachesReportedCommit(getPosition(ownCommit)) ? ownCommit : reportedCommit;
     }
 
     private boolean hasEmptyDisk(int node) {
@@ -452,6 +480,10 @@ final class Recovery {
 
     private static LogPosition getPosition(RaftRecoveryReply reply) {
         return new LogPosition(reply.getLastTerm(), reply.getLastIndex());
+    }
+
+    private static LogPosition getPosition(RaftAppliedState entry) {
+        return new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
     private enum Phase {

@@ -94,6 +94,12 @@ public interface Replica {
 
     long getAppliedIndex();
 
+    /**
+     * Returns the id of the leadership that wrote the entry at {@link #getAppliedIndex}. Unlike a term it is not repeated
+     * after a rollback of disks, so together with the index it identifies the whole history. It grows along a log.
+     */
+    long getAppliedLeadershipId();
+
     /** Returns whether it may have applied more before its last start than it has now. */
     default boolean isReplayingLog() {
         return false;

@@ -55,6 +55,10 @@ final class Replicator {
     private boolean keepsPace;
 
     private long lagTargetIndex;
+    /** The follower has committed entries that this log lacks, so it takes none until it has discarded its state. */
+    private boolean diverged;
+    /** An entry that was appended after the follower had diverged, or 0. Its commit proves that this history has won. */
+    private long rebuildIndex;
 
     Replicator(int node, Leader leader, RaftGroup group, HostContext host) {
         this.node = node;
@@ -141,6 +145,7 @@ final class Replicator {
     void onReply(RaftAppendReply reply, RaftProgress reportedProgress) {
         retryCount = 0;
         progress = reportedProgress;
+        diverged = reply.getDiverged();
         recoveryComplete |= reply.getRecoveryComplete();
         if (!reply.getRecovering()) {
             counts = true;
@@ -153,7 +158,9 @@ final class Replicator {
                 stall.reset();
             }
         }
-        if (!reply.getRejected()) {
+        if (reply.getDiverged()) {
+            onDivergence();
+        } else if (!reply.getRejected()) {
             onAcknowledgement(reply);
         } else if (reply.getEpoch() == epoch) {
             rewindToIndex(log.findLastIndex(reply.getHintIndex(), reply.getHintTerm()) + 1);
@@ -217,9 +224,18 @@ final class Replicator {
         }
     }
 
+    private void onDivergence() {
+        rewindToIndex(log.getLastIndex() + 1);
+        keepsPace = false;
+        if (rebuildIndex == 0 && !leader.awaitsBranchCommit() && !group.isTransferring()) {
+            leader.append(Payloads.NO_OP, null);
+            rebuildIndex = log.getLastIndex();
+        }
+    }
+
     private void onAcknowledgement(RaftAppendReply reply) {
         if (reply.getReceivedIndex() > log.getLastIndex()) {
-            // Only a replica that diverged after a trusted disk lost entries can be ahead of its leader.
+            // The reply is meant for a leader of the same term, whose entries were lost in a rollback of disks.
             return;
         }
         probing &= reply.getEpoch() != epoch;
@@ -243,7 +259,7 @@ final class Replicator {
     }
 
     private boolean canSendEntries() {
-        if (nextIndex > log.getLastIndex() || nextIndex <= log.getBaseIndex()) {
+        if (diverged || nextIndex > log.getLastIndex() || nextIndex <= log.getBaseIndex()) {
             return false;
         }
         if ((progress.getLogFull() && !leader.needsFullLog()) || isWithheld()) {
@@ -300,6 +316,7 @@ final class Replicator {
                 .setPreviousTerm(log.getTerm(previousIndex))
                 .setCommitIndex(group.state.commitIndex)
                 .setStartsAtBase(previousIndex == log.getBaseIndex())
+                .setLeadershipId(leader.leadershipId)
                 .setEpoch(epoch)
                 .setReadSequence(leader.reads.getSequence())
                 .setMayDelayApply(!isCommitUrgent())
@@ -309,6 +326,12 @@ final class Replicator {
     private void sendAppend(RaftAppend.Builder append) {
         if (isWithheld() && group.isLeader() && nextIndex <= group.applier.getAppliedIndex()) {
             append.setWithheldRowByteCount(group.applier.getRowByteCount());
+        }
+        if (probing) {
+            append.setLeadership(leader.describeLeadership());
+        }
+        if (diverged && rebuildIndex > 0 && group.state.commitIndex >= rebuildIndex) {
+            append.setRebuildFloor(log.describeEntry(group.state.commitIndex));
         }
         RaftMessage.Builder message = group.createMessage().setAppend(append);
         if (probeDue || !sentRetention.equals(group.retention.getNeeds())) {

@@ -148,7 +148,8 @@ final class SnapshotReceiver {
             onOffer(reply);
         } else if (snapshot != null
                 && reply.hasState()
-                && reply.getState().getIndex() != group.applier.getAppliedIndex()) {
+                && (reply.getState().getIndex() != group.applier.getAppliedIndex()
+                        || reply.getState().getTerm() != group.getAppliedLeadershipId())) {
             // A delayed request has made a source that forgot the transfer take another snapshot under its id.
             abandonTransfer();
         } else if (snapshot != null) {
@@ -181,11 +182,13 @@ final class SnapshotReceiver {
     }
 
     private boolean isBehindLog() {
-        return missingIndex > group.state.commitIndex;
+        return missingIndex > group.state.commitIndex || group.divergence.isConfirmed();
     }
 
     private RebuildReason getReason() {
-        if (!group.applier.hasState()) {
+        if (group.divergence.isConfirmed()) {
+            return RebuildReason.REBUILD_REASON_DIVERGED_LOG;
+        } else if (!group.applier.hasState()) {
             return record.getReason();
         } else if (!group.applier.hasUsableState()) {
             return RebuildReason.REBUILD_REASON_UNUSABLE_STATE;
@@ -197,6 +200,9 @@ final class SnapshotReceiver {
 
     /** Of all states the latest durable one is never discarded, because none is offered that is later still. */
     private long getRequiredIndex() {
+        if (group.divergence.isConfirmed()) {
+            return group.divergence.getRequiredIndex();
+        }
         return Math.max(missingIndex, group.applier.getAppliedIndex() + (group.applier.hasState() ? 1 : 0));
     }
 
@@ -310,7 +316,10 @@ final class SnapshotReceiver {
 
     private void onOffer(RaftSnapshotReply offer) {
         long index = offer.getState().getIndex();
-        if (!needsSnapshot() || index < getRequiredIndex() || offer.getRowByteCount() > getMaxRowByteCount()) {
+        if (!needsSnapshot()
+                || index < getRequiredIndex()
+                || !group.divergence.acceptsSnapshot(offer.getState())
+                || offer.getRowByteCount() > getMaxRowByteCount()) {
             abandonTransfer();
             return;
         }
@@ -340,6 +349,7 @@ final class SnapshotReceiver {
         }
         group.election.closeBallots();
         group.snapshotSender.closeAll();
+        missingIndex = Math.min(missingIndex, index);
         replacingLog = group.applier.discardState(offer.getState());
         group.applier.saveRecord(record);
         runWhenFlushed(this::onStateDiscarded);

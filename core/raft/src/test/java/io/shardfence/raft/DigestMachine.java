@@ -13,12 +13,12 @@ final class DigestMachine implements StateMachine {
 
     final Replica replica;
     long lastIndex;
+    long digest;
     boolean prepared = true;
 
     private final int node;
     private final KeyValueStore store;
     private final GroupHistory history;
-    private long digest;
     private long rowSum;
     private long leadingTerm;
     private boolean closed;
@@ -49,9 +49,14 @@ final class DigestMachine implements StateMachine {
     /** Starts a read, which fails the test if it is confirmed without a command that was applied before this call. */
     void confirmRead(Consumer<Boolean> onResult) {
         long requiredIndex = history.getLastIndex();
+        long requiredDigest = history.getServedDigest();
         replica.confirmRead(confirmed -> {
             GroupHistory.checkCondition(
-                    !confirmed || lastIndex >= requiredIndex, "node " + node + " confirmed a stale read");
+                    !confirmed || (lastIndex >= requiredIndex && history.includes(digest, requiredDigest)),
+                    "node " + node + " confirmed a stale read");
+            if (confirmed) {
+                history.recordServed(digest);
+            }
             onResult.accept(confirmed);
         });
     }
@@ -66,7 +71,9 @@ final class DigestMachine implements StateMachine {
         GroupHistory.checkCondition(!closed, "node " + node + " applied " + index + " to a closed machine");
         history.checkSuccessor(lastIndex, index);
         lastIndex = index;
+        long parentDigest = digest;
         digest = (digest * 31 + term) * 0x9E3779B97F4A7C15L + command.hashCode();
+        history.recordParent(digest, parentDigest);
         history.recordApplied(index, digest);
         byte[] key = {(byte) 0xfe, 0, 0, 0, 0, (byte) (index % ROW_COUNT)};
         byte[] previous = store.get(key);
@@ -76,6 +83,7 @@ final class DigestMachine implements StateMachine {
             GroupHistory.checkCondition(
                     proposal.command.equals(command), "entry " + index + " got another entry's context");
             proposal.applied = true;
+            history.recordServed(digest);
         }
     }
 

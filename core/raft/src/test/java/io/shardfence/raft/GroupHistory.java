@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -8,9 +9,48 @@ import java.util.TreeMap;
 final class GroupHistory {
     private final NavigableMap<Long, Long> digestsByIndex = new TreeMap<>();
     private final Map<Long, Integer> leadersByTerm = new TreeMap<>();
+    private final Map<Long, Long> parentsByDigest = new HashMap<>();
+    /** The newest state that a leader has shown to a client. */
+    private long servedDigest;
+    /** Disks were rolled back, so only what leaders serve must form one history. */
+    private boolean allowsDivergence;
+
+    /** Lets the group lose the commands that followed the state {@code digest}, but none that it serves from now on. */
+    void allowLossAfter(long digest) {
+        allowsDivergence = true;
+        servedDigest = digest;
+    }
+
+    void recordParent(long digest, long parentDigest) {
+        parentsByDigest.put(digest, parentDigest);
+    }
+
+    void recordServed(long digest) {
+        if (includes(digest, servedDigest)) {
+            servedDigest = digest;
+        } else {
+            checkCondition(includes(servedDigest, digest), "leaders disagree on the commands that were served");
+        }
+    }
+
+    long getServedDigest() {
+        return servedDigest;
+    }
+
+    /** Returns whether the state {@code digest} has all commands of the state {@code earlierDigest}. */
+    boolean includes(long digest, long earlierDigest) {
+        long ancestor = digest;
+        while (ancestor != earlierDigest && ancestor != 0) {
+            ancestor = parentsByDigest.get(ancestor);
+        }
+        return ancestor == earlierDigest;
+    }
 
     /** {@code digest} covers all commands up to {@code index}, so equal digests mean equal histories. */
     void recordApplied(long index, long digest) {
+        if (allowsDivergence) {
+            return;
+        }
         Long earlier = digestsByIndex.get(index);
         if (earlier == null) {
             checkCondition(index > getLastIndex(), "command " + index + " was first applied after " + getLastIndex());
@@ -23,17 +63,20 @@ final class GroupHistory {
     void checkSuccessor(long previousIndex, long index) {
         Long expected = digestsByIndex.higherKey(previousIndex);
         checkCondition(
-                expected == null || expected == index, "applied command " + index + ", but expected " + expected);
+                allowsDivergence || expected == null || expected == index,
+                "applied command " + index + ", but expected " + expected);
     }
 
     void recordLeader(long term, int node) {
         Integer earlier = leadersByTerm.put(term, node);
-        checkCondition(earlier == null, "nodes " + earlier + " and " + node + " were both elected in term " + term);
+        checkCondition(
+                allowsDivergence || earlier == null,
+                "nodes " + earlier + " and " + node + " were both elected in term " + term);
     }
 
-    /** Returns the index of the last command that any replica has applied. */
+    /** Returns the index of the last command that any replica has applied, or 0 if that may be lost. */
     long getLastIndex() {
-        return digestsByIndex.isEmpty() ? 0 : digestsByIndex.lastKey();
+        return allowsDivergence || digestsByIndex.isEmpty() ? 0 : digestsByIndex.lastKey();
     }
 
     int getElectionCount() {

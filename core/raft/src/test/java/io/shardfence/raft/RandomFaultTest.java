@@ -24,6 +24,7 @@ class RandomFaultTest {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             probes.addAll(runSeed(seed).probeCounts.keySet());
             probes.addAll(runSeed(seed, 0, true).probeCounts.keySet());
+            probes.addAll(new RandomRestoreRun(seed).run().probeCounts.keySet());
             if (seed % SLOW_STORE_SEED_INTERVAL == 0) {
                 probes.addAll(runSeed(seed, SLOW_STORE_WRITE_COST_US, false)
                         .probeCounts

@@ -122,15 +122,16 @@ class RecoveryTest {
     }
 
     @Test
-    void replicaThatReturnsAfterTrustedLossNamesTheConflict() {
+    void replicaThatReturnsAfterTrustedLossIsRebuilt() {
         TestCluster cluster = restoreOldDiskWhileLeaderIsDown(RaftOptions.DEFAULT);
         cluster.scheduler.runFor(1_000);
+        cluster.getHistory(GROUP).allowLossAfter(0);
         cluster.getNode(2).host.trustDisks();
-        cluster.waitForLeader();
+        cluster.commitCommands(3);
         cluster.restartNode(1);
 
-        assertThatThrownBy(() -> cluster.scheduler.runFor(1_000))
-                .hasMessageContaining("contradicts committed entry 4 of node 1");
+        cluster.waitForEqualStates();
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
     }
 
     @Test
@@ -233,8 +234,9 @@ class RecoveryTest {
         cluster.restartWithEmptyDisk(3);
         cluster.waitForConvergence(GROUP);
         List<RaftMessage> replies = cluster.recordMessages((sender, receiver, message) -> message.hasVoteReply());
-        RaftVoteRequest.Builder request =
-                RaftVoteRequest.newBuilder().setLastTerm(2).setLastIndex(100);
+        RaftVoteRequest.Builder request = RaftVoteRequest.newBuilder()
+                .setLastTerm(cluster.getReplica(2).getAppliedLeadershipId())
+                .setLastIndex(100);
         RaftMessage.Builder message = cluster.getReplica(2).createMessage().setVoteRequest(request);
 
         cluster.getNode(3)

@@ -37,7 +37,7 @@ class ReplicationTest {
         TestCluster cluster = TestCluster.createFormed(3);
         cluster.isolateNodes(3);
         cluster.dropMessages((sender, receiver, message) ->
-                receiver == 1 || message.getAppend().getEntryTerm() > 2);
+                receiver == 1 || LeadershipIds.getTerm(message.getAppend().getEntryTerm()) > 2);
         cluster.getMachine(1).proposeCommand(16);
         long index = cluster.getReplica(1).log.getLastIndex();
         cluster.waitUntil(() -> cluster.getReplica(2).log.getDurableIndex() == index);

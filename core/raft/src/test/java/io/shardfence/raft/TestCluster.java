@@ -247,6 +247,32 @@ final class TestCluster implements Tracer {
                         && node.getLastIndex(group) == getHistory(group).getLastIndex()));
     }
 
+    /** Waits until all running target voters have recovered, and have the same state, with everything that was served. */
+    void waitForEqualStates() {
+        GroupHistory history = getHistory(GROUP);
+        waitUntil(() -> {
+            TestNode leader = findLeader(GROUP);
+            return leader != null
+                    && getTargetVoters(GROUP).stream()
+                            .map(this::getNode)
+                            .filter(TestNode::isRunning)
+                            .allMatch(node -> node.isRecovered()
+                                    && node.getMachine(GROUP).digest == leader.getMachine(GROUP).digest);
+        });
+        assertThat(history.includes(findLeader(GROUP).getMachine(GROUP).digest, history.getServedDigest()))
+                .isTrue();
+    }
+
+    /** Crashes every node, and forgets the coordinator's grants. The group may lose what followed the state {@code digest}. */
+    void prepareVolumeRestore(long digest) {
+        nodes.keySet().forEach(this::crashNode);
+        // No message outlives a restore.
+        scheduler.runFor(10_000);
+        network.unblockAllLinks();
+        startIdsByToken.clear();
+        getHistory(GROUP).allowLossAfter(digest);
+    }
+
     void waitForTargetVoters() {
         waitUntil(() ->
                 findLeader(GROUP) != null && findLeader(GROUP).getReplica(GROUP).hasTargetMembers());

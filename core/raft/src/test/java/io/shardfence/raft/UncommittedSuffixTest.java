@@ -21,6 +21,7 @@ class UncommittedSuffixTest {
     private final RaftLog log = follower.log;
     private final long term = follower.getTerm();
     private final long commitIndex = log.getLastIndex();
+    private final long leadershipId = log.getTerm(commitIndex);
 
     @BeforeEach
     void appendSuffix() {
@@ -90,9 +91,34 @@ class UncommittedSuffixTest {
         assertThat(log.getLastPosition()).isEqualTo(new LogPosition(term + 1, commitIndex + 1));
     }
 
+    /** The snapshot that replaces a diverged log can end directly before that log's first entry. */
+    @Test
+    void restoreDiscardsALogOfAnotherLeadershipThatBeginsAfterTheCheckpoint() {
+        RaftAppliedState checkpoint = log.describeEntry(commitIndex);
+
+        log.restore(
+                new LogStore.RecoveredLog(
+                        TestCluster.GROUP,
+                        ByteString.EMPTY,
+                        commitIndex + 1,
+                        new long[] {leadershipId ^ 1},
+                        new byte[1]),
+                log.getBasePosition(),
+                checkpoint);
+
+        assertThat(log.getLastPosition()).isEqualTo(new LogPosition(leadershipId, commitIndex));
+    }
+
     /** The append's entries follow {@code commitIndex}. */
     private void deliverAppend(int leader, long leaderTerm, RaftAppend.Builder append) {
-        append.setPreviousIndex(commitIndex).setPreviousTerm(term).setEntryTerm(leaderTerm);
+        long id = leaderTerm == term ? leadershipId : LeadershipIds.createId(leaderTerm, 1);
+        append.setPreviousIndex(commitIndex)
+                .setPreviousTerm(leadershipId)
+                .setEntryTerm(id)
+                .setLeadershipId(id);
+        if (leaderTerm != term) {
+            append.getLeadershipBuilder().setFirstIndex(commitIndex + 1);
+        }
         cluster.deliverMessage(
                 leader, 3, follower.createMessage().setTerm(leaderTerm).setAppend(append));
     }

@@ -139,6 +139,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public long getAppliedLeadershipId() {
+        return getTerm();
+    }
+
+    @Override
     public long getDurableAppliedIndex() {
         return durableAppliedIndex;
     }

@@ -28,6 +28,7 @@ final class RebuildText {
         StringJoiner details = new StringJoiner(", ", " (", ")").setEmptyValue("");
         switch (rebuild.getReason()) {
             case REBUILD_REASON_EMPTY_REPLICA -> details.add("it was empty");
+            case REBUILD_REASON_DIVERGED_LOG -> details.add("its log has diverged from the group's");
             case REBUILD_REASON_BEHIND_LOG -> details.add("it fell behind the retained log");
             case REBUILD_REASON_UNUSABLE_STATE -> details.add("its state is damaged or incomplete");
             case REBUILD_REASON_UNSPECIFIED, UNRECOGNIZED -> {}

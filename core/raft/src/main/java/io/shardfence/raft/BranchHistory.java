@@ -1,0 +1,71 @@
+package io.shardfence.raft;
+
+import io.shardfence.protocol.wire.RaftBranch;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The {@link RaftBranch branches} of a log, including compacted ones. They are the only entries at which two logs can
+ * diverge without the later one having the higher term. See journal/diverged-logs.md.
+ */
+final class BranchHistory {
+    /** A branch needs a start beside an absent member, so this many never begin between two volume snapshots. */
+    static final int MAX_BRANCH_COUNT = 64;
+
+    private final List<RaftBranch> branches = new ArrayList<>();
+
+    /** Returns whether a log with {@code branches} holds the newest of {@code required}, and thereby all of them. */
+    static boolean containsAll(List<RaftBranch> branches, List<RaftBranch> required) {
+        if (required.isEmpty()) {
+            return true;
+        }
+        RaftBranch newest = required.get(required.size() - 1);
+        return branches.contains(newest)
+                || (branches.size() == MAX_BRANCH_COUNT
+                        && newest.getIndex() < branches.get(0).getIndex());
+    }
+
+    /** Returns the newest branches up to {@code index}, which must be at least the applied index. */
+    List<RaftBranch> getThrough(long index) {
+        int count = countThrough(index);
+        return List.copyOf(branches.subList(Math.max(0, count - MAX_BRANCH_COUNT), count));
+    }
+
+    List<RaftBranch> getLatest() {
+        return getThrough(Long.MAX_VALUE);
+    }
+
+    /** Returns the index of the newest branch, or 0. */
+    long getLatestIndex() {
+        return branches.isEmpty() ? 0 : branches.get(branches.size() - 1).getIndex();
+    }
+
+    void add(long index, long leadershipId) {
+        branches.add(RaftBranch.newBuilder()
+                .setIndex(index)
+                .setLeadershipId(leadershipId)
+                .build());
+    }
+
+    void reset(List<RaftBranch> newBranches) {
+        branches.clear();
+        branches.addAll(newBranches);
+    }
+
+    void removeAfter(long index) {
+        branches.subList(countThrough(index), branches.size()).clear();
+    }
+
+    void removeSuperseded(long appliedIndex) {
+        branches.subList(0, Math.max(0, countThrough(appliedIndex) - MAX_BRANCH_COUNT))
+                .clear();
+    }
+
+    private int countThrough(long index) {
+        int count = branches.size();
+        while (count > 0 && branches.get(count - 1).getIndex() > index) {
+            count--;
+        }
+        return count;
+    }
+}

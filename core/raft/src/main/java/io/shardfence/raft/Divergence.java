@@ -1,0 +1,114 @@
+package io.shardfence.raft;
+
+import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftBranch;
+import io.shardfence.protocol.wire.RaftLeadership;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps two histories of a group apart. They arise when a quorum resumes from rolled-back disks without a member that has
+ * later entries, as after a restore of volume snapshots or {@code recover --trust-disks}.
+ *
+ * <p>The history that has answered clients since the rollback must win, although its terms may be lower. So a leader whose
+ * electors have not heard from every member begins a {@link RaftBranch branch}, and serves only when a quorum durably knows
+ * that branch to be committed. No replica supports a log that lacks its committed branches. A replica whose committed
+ * entries the leader lacks is rebuilt, once that leader has committed a new entry without it. See journal/diverged-logs.md.
+ */
+final class Divergence {
+    private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
+
+    private final RaftGroup group;
+    private final HostContext host;
+    /** The term of each peer's first message since this start, which no entry on that peer's disk exceeded. */
+    private final Map<Integer, Long> firstTerms = new TreeMap<>();
+
+    private @Nullable RaftAppliedState rebuildFloor;
+
+    Divergence(RaftGroup group, HostContext host) {
+        this.group = group;
+        this.host = host;
+    }
+
+    /** Returns whether {@code committed} is an entry that the log of {@code leadership} lacks, as far as that shows. */
+    static boolean contradicts(RaftLeadership leadership, long leadershipId, RaftAppliedState committed) {
+        List<RaftBranch> leaderBranches = leadership.getBranchesList().stream()
+                .filter(branch -> branch.getIndex() <= committed.getIndex())
+                .toList();
+        return (committed.getIndex() >= leadership.getFirstIndex() && committed.getTerm() != leadershipId)
+                || !BranchHistory.containsAll(leadership.getBranchesList(), committed.getBranchesList())
+                || !BranchHistory.containsAll(committed.getBranchesList(), leaderBranches);
+    }
+
+    void recordTerm(int peer, long term) {
+        firstTerms.putIfAbsent(peer, term);
+    }
+
+    /** Returns whether a member other than {@code candidate} may hold entries of the present term or a later one. */
+    boolean needsBranch(int candidate) {
+        return group.getMembers().stream()
+                .filter(node -> node != host.nodeId && node != candidate)
+                .anyMatch(node -> firstTerms.getOrDefault(node, Long.MAX_VALUE) >= group.getTerm());
+    }
+
+    /** Returns whether a log with {@code branches} holds every branch that this replica has committed. */
+    boolean isSameHistory(List<RaftBranch> branches) {
+        return BranchHistory.containsAll(branches, group.log.branches.getThrough(group.state.commitIndex));
+    }
+
+    /** Returns whether a leader has shown that this replica's history has lost. It then only waits for a snapshot. */
+    boolean isConfirmed() {
+        return rebuildFloor != null;
+    }
+
+    void confirm(RaftAppliedState floor) {
+        if (rebuildFloor == null) {
+            LOG.warn(
+                    "node {} holds committed entries that group {} has lost in a restore of volumes or through recover"
+                            + " --trust-disks, and will be rebuilt: commit_index={} leader={} term={}",
+                    host.nodeId,
+                    group.id,
+                    group.state.commitIndex,
+                    group.getLeader(),
+                    group.getTerm());
+            host.hitProbe(RaftProbe.DIVERGED_LOG_REPLACED);
+            rebuildFloor = floor;
+            group.snapshotSender.closeAll();
+            group.requestFlush();
+        }
+    }
+
+    /** Returns the least index of a snapshot that ends the divergence. It may be below the applied index. */
+    long getRequiredIndex() {
+        return rebuildFloor == null ? 0 : rebuildFloor.getIndex();
+    }
+
+    /** Returns false if the snapshot at {@code offered} may belong to a history that has lost. */
+    boolean acceptsSnapshot(RaftAppliedState offered) {
+        if (group.follower.contradictsLeader(offered)) {
+            return false;
+        } else if (rebuildFloor != null) {
+            return LeadershipIds.canFollow(offered.getTerm(), rebuildFloor.getTerm())
+                    && BranchHistory.containsAll(offered.getBranchesList(), rebuildFloor.getBranchesList());
+        }
+        // A source whose state is before the term of this log's end passes that term as it applies.
+        long lastTerm = LeadershipIds.getTerm(group.log.getLastPosition().term());
+        return group.log.contains(offered.getIndex(), offered.getTerm())
+                || (isSameHistory(offered.getBranchesList()) && LeadershipIds.getTerm(offered.getTerm()) >= lastTerm);
+    }
+
+    /** Forgets the indexes of the lost history, because the state was discarded for the snapshot at {@code index}. */
+    void onStateDiscarded(long index) {
+        if (rebuildFloor != null) {
+            rebuildFloor = null;
+            group.state.commitIndex = index;
+            group.retention.resetFlushedIndex();
+            group.follower.reset();
+            group.recovery.onLogReplaced(index);
+        }
+    }
+}

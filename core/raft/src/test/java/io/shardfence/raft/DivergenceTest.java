@@ -1,0 +1,199 @@
+package io.shardfence.raft;
+
+import static io.shardfence.raft.TestCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.FakeDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@link GroupHistory} fails a test as soon as a leader serves a state without a command that was served after the restore. */
+class DivergenceTest {
+    private final Map<Integer, FakeDisk> disks = new TreeMap<>();
+    private TestCluster cluster;
+
+    /** The late replica's term is below, equal to and above the restored group's, and its log is shorter and longer. */
+    @ParameterizedTest
+    @CsvSource({"0, 5, 50", "0, 50, 5", "1, 5, 50", "1, 50, 5", "6, 5, 50", "6, 50, 5"})
+    void lateReplicaOfFiveIsRebuilt(int electionCount, int lostCount, int newCount) {
+        cluster = TestCluster.createFormed(5, TestCluster.TINY_OPTIONS);
+        List.of(1, 2, 3, 4).forEach(this::copyDisk);
+        restoreAfterLostCommands(electionCount, lostCount, 5);
+        startNodes(1, 2, 3, 4);
+        cluster.commitCommands(newCount);
+
+        startNodes(5);
+
+        cluster.waitForEqualStates();
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
+    }
+
+    /** No replica has flushed a commit index, and the recovery of each needs the late replica's answer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 6})
+    void restartedQuorumDoesNotFollowTheLateReplica(int electionCount) {
+        restoreTwoOfThree(electionCount);
+        cluster.commitCommands(1);
+        cluster.getNode(1).process.powerOff();
+        cluster.getNode(2).process.powerOff();
+
+        startNodes(3);
+        cluster.restartNode(1);
+        cluster.restartNode(2);
+
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
+    }
+
+    @Test
+    void twoLateReplicasDoNotWinTheVoteOfAThird() {
+        cluster = TestCluster.createFormed(5);
+        List.of(1, 2, 3).forEach(node -> disks.put(node, cluster.sealNode(node)));
+        List.of(1, 2, 3).forEach(cluster::restartNode);
+        restoreAfterLostCommands(6, 50, 4, 5);
+        startNodes(1, 2, 3);
+        cluster.commitCommands(1);
+        int leader = cluster.waitForLeader().id;
+        cluster.crashNode(leader);
+
+        startNodes(4, 5);
+        cluster.scheduler.runFor(10_000);
+        assertThat(cluster.findLeader(GROUP)).isNull();
+
+        cluster.restartNode(leader);
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isEqualTo(2);
+    }
+
+    @Test
+    void branchIsNotServedBeforeAQuorumKnowsThatItIsCommitted() {
+        restoreTwoOfThree(1);
+        cluster.dropMessages((sender, receiver, message) ->
+                message.getAppend().getPayloadsList().contains(Payloads.BRANCH_CONFIRMATION));
+        cluster.waitUntil(() -> cluster.getReplica(1).getLeader() != 0);
+        int leader = cluster.getReplica(1).getLeader();
+        List<Boolean> reads = new ArrayList<>();
+
+        assertThat(cluster.getMachine(leader).proposeCommand(1).accepted).isFalse();
+        cluster.getMachine(leader).confirmRead(reads::add);
+        cluster.scheduler.runFor(200);
+
+        assertThat(cluster.getReplica(leader).getLeaderRole().awaitsBranchCommit())
+                .isFalse();
+        assertThat(cluster.findLeader(GROUP)).isNull();
+        assertThat(reads).isEmpty();
+    }
+
+    @Test
+    void emptyDiskDoesNotChooseBetweenTwoHistories() {
+        restoreTwoOfThree(6);
+        cluster.commitCommands(1);
+        cluster.crashNode(1);
+
+        startNodes(3);
+        cluster.restartWithEmptyDisk(1);
+        cluster.scheduler.runFor(10_000);
+        assertThat(cluster.findLeader(GROUP)).isNull();
+
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(2_000);
+        cluster.getNode(1).host.trustDisks();
+        cluster.getNode(2).host.trustDisks();
+        cluster.commitCommands(1);
+        cluster.restartNode(3);
+        cluster.waitForEqualStates();
+    }
+
+    /** The paused leader's term is equal to and above that of the trusted replicas' leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void leaderThatResumesAfterTrustedLossServesNothingAndIsRebuilt(int electionCount) {
+        cluster = TestCluster.createFormed(3);
+        List.of(1, 2, 3).forEach(this::copyDisk);
+        changeLeader(electionCount);
+        cluster.commitCommands(20);
+        TestNode oldLeader = cluster.waitForLeader();
+        oldLeader.process.pause();
+        disks.remove(oldLeader.id);
+        disks.forEach(cluster::startNode);
+        cluster.isolateNodes(oldLeader.id);
+        cluster.scheduler.runFor(2_000);
+        cluster.getHistory(GROUP).allowLossAfter(0);
+        disks.keySet().forEach(node -> cluster.getNode(node).host.trustDisks());
+        cluster.commitCommands(1);
+
+        cluster.network.unblockAllLinks();
+        oldLeader.process.resume();
+        List<Boolean> reads = new ArrayList<>();
+        oldLeader.getMachine(GROUP).confirmRead(reads::add);
+        DigestMachine.Proposal proposal = oldLeader.getMachine(GROUP).proposeCommand(1);
+
+        cluster.waitForEqualStates();
+        assertThat(reads).containsExactly(false);
+        assertThat(proposal.applied).isFalse();
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
+    }
+
+    @Test
+    void electionWithEveryMemberPresentStartsNoBranch() {
+        cluster = TestCluster.createFormed(3);
+        changeLeader(3);
+        cluster.crashNode(cluster.waitForLeader().id);
+        cluster.commitCommands(1);
+
+        assertThat(cluster.getProbeCount(RaftProbe.BRANCH_STARTED)).isZero();
+    }
+
+    /** Nodes 1 and 2 start from disks that hold a revocation of node 3, whose disk is newer. */
+    private void restoreTwoOfThree(int electionCount) {
+        cluster = TestCluster.createFormed(3);
+        cluster.crashNode(3);
+        cluster.waitUntil(() -> cluster.getReplica(2).state.revocation.getIncarnation() != 0);
+        cluster.scheduler.runFor(100);
+        List.of(1, 2).forEach(this::copyDisk);
+        cluster.restartNode(3);
+        cluster.waitForConvergence(GROUP);
+        restoreAfterLostCommands(electionCount, 50, 3);
+        startNodes(1, 2);
+    }
+
+    private void restoreAfterLostCommands(int electionCount, int commandCount, int... lateNodes) {
+        long digest = cluster.getHistory(GROUP).getServedDigest();
+        changeLeader(electionCount);
+        cluster.commitCommands(commandCount);
+        cluster.waitForConvergence(GROUP);
+        // The late replicas flush their states, and so know these commands to be committed.
+        cluster.scheduler.runFor(20_000);
+        for (int node : lateNodes) {
+            disks.put(node, cluster.sealNode(node));
+        }
+        cluster.prepareVolumeRestore(digest);
+    }
+
+    private void changeLeader(int count) {
+        for (int index = 0; index < count; index++) {
+            TestNode leader = cluster.waitForLeader();
+            cluster.waitUntil(leader.getReplica(GROUP)::stepDown);
+            cluster.waitForLeaderOtherThan(leader.id);
+        }
+    }
+
+    private void copyDisk(int node) {
+        disks.put(node, cluster.getNode(node).disk.copy());
+    }
+
+    private void startNodes(int... nodes) {
+        for (int node : nodes) {
+            cluster.startNode(node, disks.get(node));
+            cluster.redeemTokens(node);
+        }
+    }
+}
