@@ -41,10 +41,9 @@ entered, and otherwise asks for a newer T.
 
 - Writes of earlier leaders count as having arrived when this leader saw the first write of its term.
 - A move needs nothing new: an attempt that passes the check of the map version was sent after the chunk arrived.
-- A lower sequence of the same session began earlier, so it is no conflict. That keeps one router's pipelines free of confirmations. For a router this
-  assumes that it does not start a closed connection's write and that client's next one in the same poll, which would need the next one to be sent on a
-  connection that was already readable.
-- The table of recent writes has 16,384 slots. A collision costs a confirmation, never safety.
+- A lower sequence of the same session began earlier, so it is no conflict. That keeps one router's pipelines free of confirmations. A router therefore parses a
+  command only after one more poll, which shows any close that preceded it ([clients-5](bug-clients-5.md)).
+- The table of recent writes is exact for 65,536 keys. An eviction costs a confirmation, never safety.
 - Nothing is replicated or stored, so the log's format and the model are unchanged.
 
 An unconfirmed attempt delays its key for 20 to 40 ms, twice as long with each attempt, so a dead router costs little and a distant one succeeds.
@@ -80,6 +79,8 @@ The leader admits it at once or refuses it. The random failures had two causes, 
 | A queued write can get its sequence after the same client's next one | The router refuses it, by a table of 4,096 key hashes. |
 
 Rejected: treating inline commands as a batch, which is deterministic but moves those clients from "no clock" to the router's clock; and an urgent byte, which a closed socket answers with a reset, but a proxy does not.
+
+The exception for batches lost writes, and is gone: see [clients-5](bug-clients-5.md).
 
 ## Evidence
 

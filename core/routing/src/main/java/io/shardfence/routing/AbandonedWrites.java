@@ -1,27 +1,29 @@
 package io.shardfence.routing;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RecentWrites;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the writes of a caller that may have given up go on, unless a later write of their key has begun. The shard's leader
  * detects those of other clients, and this class those of the same one. See journal/abandoned-writes.md.
  */
 final class AbandonedWrites {
-    private static final int SLOT_COUNT = 1 << 12;
     private static final int MAX_REFRESHED_SERVER_COUNT = 16;
     private static final long MIN_REFRESH_INTERVAL_MS = 250;
+    private static final int MAX_POLLED_SERVER_COUNT = 4;
 
     private final RequestBatcher batcher;
 
-    /** By key hash, an upper bound on when the latest started write began. */
-    private final long[] beginOrders = new long[SLOT_COUNT];
+    /** The started writes, with their sequences as times. A client whose callers never abandon needs none. */
+    private @Nullable RecentWrites startedWrites;
 
-    /** By key hash, {@link Caller#abandonmentOrder} at the start of that write. */
-    private final long[] callerOrders = new long[SLOT_COUNT];
-
-    private long eventCount;
+    private long lastSequence;
+    private long lastCallerId;
     private long nextRefreshMs = Long.MIN_VALUE;
     private int nextServerIndex;
 
@@ -29,23 +31,36 @@ final class AbandonedWrites {
         this.batcher = batcher;
     }
 
-    void abandonWrites(Caller caller) {
-        if (caller.abandonmentTimes == null) {
-            caller.abandonmentTimes = batcher.copyConfirmedTimes();
-            caller.abandonmentOrder = ++eventCount;
+    Consumer<Caller> prepareAbandonment() {
+        if (startedWrites == null) {
+            startedWrites = new RecentWrites();
         }
+        Int2LongMap times = batcher.copyConfirmedTimes();
+        long sequence = lastSequence;
+        return caller -> {
+            if (caller.abandonmentTimes == null) {
+                caller.abandonmentTimes = times;
+                caller.abandonmentSequence = sequence;
+            }
+        };
     }
 
     /** Runs when {@code write} gets its sequence. Returns false if it is abandoned, and a lower sequence may have begun later. */
     boolean recordStart(PendingOperation write) {
-        int slot = HashCommon.mix(write.key.hashCode()) & (SLOT_COUNT - 1);
-        // Two abandonments may be noted in any order, so theirs does not tell which caller's write began later.
-        long order = write.caller.abandonmentOrder;
-        if (write.isAbandoned() && beginOrders[slot] > order && callerOrders[slot] != order) {
+        lastSequence = write.sequence;
+        if (startedWrites == null) {
+            return true;
+        }
+        Caller caller = write.caller;
+        if (caller.id == 0) {
+            caller.id = ++lastCallerId;
+        }
+        long keyHash = Positions.hashWholeKey(write.key);
+        if (write.isAbandoned()
+                && startedWrites.getConflictTime(keyHash, caller.id, write.sequence) > caller.abandonmentSequence) {
             return false;
         }
-        beginOrders[slot] = ++eventCount;
-        callerOrders[slot] = order;
+        startedWrites.addWrite(keyHash, caller.id, write.sequence, write.sequence);
         return true;
     }
 
@@ -53,10 +68,20 @@ final class AbandonedWrites {
     void refreshTimes(Supplier<List<Integer>> serverLookup, long nowMs) {
         if (nowMs >= nextRefreshMs) {
             nextRefreshMs = nowMs + MIN_REFRESH_INTERVAL_MS;
-            List<Integer> servers = serverLookup.get();
-            for (int count = Math.min(MAX_REFRESHED_SERVER_COUNT, servers.size()); count > 0; count--) {
-                batcher.requestTime(servers.get(Math.floorMod(nextServerIndex++, servers.size())));
-            }
+            requestTimes(serverLookup.get(), MAX_REFRESHED_SERVER_COUNT);
+        }
+    }
+
+    /** Leaves out a large cluster, in which each idle router would keep a connection to every server. */
+    void pollTimes(List<Integer> servers) {
+        if (servers.size() <= MAX_REFRESHED_SERVER_COUNT) {
+            requestTimes(servers, MAX_POLLED_SERVER_COUNT);
+        }
+    }
+
+    private void requestTimes(List<Integer> servers, int maxServerCount) {
+        for (int count = Math.min(maxServerCount, servers.size()); count > 0; count--) {
+            batcher.requestTime(servers.get(Math.floorMod(nextServerIndex++, servers.size())));
         }
     }
 }

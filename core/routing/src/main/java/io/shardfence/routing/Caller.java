@@ -9,6 +9,9 @@ public final class Caller {
     @Nullable
     Int2LongMap abandonmentTimes;
 
-    /** The position of the abandonment among the events that {@link AbandonedWrites} counts. */
-    long abandonmentOrder;
+    /** The writes up to this sequence began before the abandonment. */
+    long abandonmentSequence;
+
+    /** 0 until {@link AbandonedWrites} has recorded one of its writes. */
+    long id;
 }

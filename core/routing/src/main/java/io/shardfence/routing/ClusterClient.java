@@ -20,6 +20,7 @@ import io.shardfence.protocol.wire.ScanKeys;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -95,17 +96,30 @@ public final class ClusterClient implements Endpoint {
      * its key that begins after this call. One fails if that cannot be ruled out, which needs a recent reply from its server.
      */
     public void abandonWrites(Caller caller) {
-        operations.abandonedWrites.abandonWrites(caller);
+        prepareAbandonment().accept(caller);
+    }
+
+    /** Returns a function that acts as if {@link #abandonWrites} had been called now, for a caller without earlier writes. */
+    public Consumer<Caller> prepareAbandonment() {
+        return operations.abandonedWrites.prepareAbandonment();
     }
 
     /** Prepares for {@link #abandonWrites}, at a bounded rate of messages. */
     public void refreshServerTimes() {
         operations.abandonedWrites.refreshTimes(
-                () -> getTopology().getNodesList().stream()
-                        .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
-                        .map(NodeInfo::getId)
-                        .toList(),
-                env.scheduler().getNowMs());
+                this::listServers, env.scheduler().getNowMs());
+    }
+
+    /** Asks the next few servers of a small cluster for their times. Regular calls let a caller abandon at any moment. */
+    public void pollServerTimes() {
+        operations.abandonedWrites.pollTimes(listServers());
+    }
+
+    private List<Integer> listServers() {
+        return getTopology().getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .map(NodeInfo::getId)
+                .toList();
     }
 
     /** As a GET, but the result is {@link DataResult#NO_REPLY_SPACE} unless the value fits {@code maxValueBytes}. */

@@ -116,7 +116,10 @@ final class DataOperations {
     }
 
     void onReply(int peer, DataReply reply) {
-        health.recordReply(peer);
+        // A time alone does not show that the server is working on this client's operations.
+        if (reply.getResultsCount() + reply.getUnconfirmedWritesCount() + reply.getLedShardsCount() > 0) {
+            health.recordReply(peer);
+        }
         confirmations.onReply(peer, reply);
         long nowMs = env.scheduler().getNowMs();
         for (Result result : reply.getResultsList()) {

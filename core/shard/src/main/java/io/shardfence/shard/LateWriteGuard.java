@@ -1,7 +1,10 @@
 package io.shardfence.shard;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RecentWrites;
 import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.WriteId;
@@ -36,6 +39,7 @@ final class LateWriteGuard {
 
     private static final class Attempt {
         final PendingOperation pending;
+        final long keyHash;
         final long arrivalTime;
         final long termStartTime;
         final Consumer<PendingOperation> onPass;
@@ -45,6 +49,7 @@ final class LateWriteGuard {
 
         Attempt(PendingOperation pending, long arrivalTime, long termStartTime, Consumer<PendingOperation> onPass) {
             this.pending = pending;
+            this.keyHash = Positions.hashWholeKey(pending.operation().getKey());
             this.arrivalTime = arrivalTime;
             this.termStartTime = termStartTime;
             this.onPass = onPass;
@@ -147,8 +152,10 @@ final class LateWriteGuard {
     }
 
     private boolean canPass(Attempt attempt) {
+        Operation write = attempt.pending.operation();
         return attempt.confirmedTime >= attempt.termStartTime
-                && attempt.confirmedTime >= recentWrites.getConflictTime(attempt.pending.operation());
+                && attempt.confirmedTime
+                        >= recentWrites.getConflictTime(attempt.keyHash, write.getSession(), write.getSequence());
     }
 
     private void advanceQueue(ByteString key) {
@@ -163,7 +170,8 @@ final class LateWriteGuard {
     }
 
     private void passAttempt(Attempt attempt) {
-        recentWrites.addWrite(attempt.pending.operation(), attempt.arrivalTime);
+        Operation write = attempt.pending.operation();
+        recentWrites.addWrite(attempt.keyHash, write.getSession(), write.getSequence(), attempt.arrivalTime);
         attempt.onPass.accept(attempt.pending);
     }
 

@@ -20,6 +20,7 @@ import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +123,45 @@ class AbandonedWriteTest {
 
         assertThat(runAbandonedSet(router, firstCaller)).isEqualTo(Status.UNAVAILABLE);
         assertThat(runAbandonedSet(router, nextCaller)).isEqualTo(Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeOfAConnectionThatClosedBeforeItsAcceptIsRefusedAfterTheNextOne(boolean changesRouter) {
+        router.client().pollServerTimes();
+        simulation.getScheduler().runFor(100);
+        Consumer<Caller> abandonment = router.client().prepareAbandonment();
+        expectNextWriteToSurvive(changesRouter ? otherRouter : router);
+        router.client().pollServerTimes();
+        simulation.getScheduler().runFor(100);
+
+        Caller caller = new Caller();
+        abandonment.accept(caller);
+
+        assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesOfOtherKeysRefuseNoAbandonedWrite(boolean changesRouter) {
+        int keyCount = 2_000;
+        Caller caller = abandonCaller(router);
+        List<DataResult> results = new ArrayList<>();
+        for (int index = 0; index < 2 * keyCount; index++) {
+            boolean isAbandoned = index >= keyCount;
+            (changesRouter && !isAbandoned ? otherRouter : router)
+                    .client()
+                    .execute(
+                            isAbandoned ? caller : new Caller(),
+                            OPERATION_KIND_SET,
+                            ByteString.copyFromUtf8("key" + index * 7_919),
+                            VALUE,
+                            TIMEOUT_MS,
+                            results::add);
+        }
+        simulation.waitUntil("all writes end", () -> results.size() == 2 * keyCount);
+
+        assertThat(results).noneMatch(DataResult::isFailure);
     }
 
     private Caller abandonCaller(SimulatedClient client) {

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
 /**
- * Decides what the end of a connection's input means. TCP does not tell a client that has given up from a script that
- * has sent a batch and reads on, as {@code nc -N} does. Only the script closes without ever having waited.
+ * Decides whether the writes of a connection whose input has ended are worth an attempt. TCP does not tell a client that
+ * has given up from a script that reads on, as {@code nc -N} does, so they run only as abandoned writes in any case.
  */
 final class InputHistory {
     /** At least 50 ms. */
@@ -10,21 +10,13 @@ final class InputHistory {
 
     private final LoopMonitor monitor;
     private long lastInputTick = -1;
-    private boolean interactive;
 
     InputHistory(LoopMonitor monitor) {
         this.monitor = monitor;
     }
 
-    /** {@code wasIdle} means that all earlier input has been answered. */
-    void recordInput(boolean wasIdle) {
-        interactive |= wasIdle && lastInputTick >= 0;
+    void recordInput() {
         lastInputTick = monitor.getTickCount();
-    }
-
-    /** Returns whether input that ends now is a batch, whose client waits for the replies. */
-    boolean isBatch() {
-        return !interactive && endsPromptly();
     }
 
     /** Returns whether input that ends now does so too soon after its last command for a timeout. */

@@ -24,10 +24,12 @@ interface Keyspace {
             int maxValueBytes,
             Consumer<DataResult> callback);
 
-    /** See {@link ClusterClient#abandonWrites}. */
-    void abandonWrites(Caller caller);
+    /** See {@link ClusterClient#prepareAbandonment}. */
+    Consumer<Caller> prepareAbandonment();
 
     void refreshServerTimes();
+
+    void pollServerTimes();
 
     void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback);
 
@@ -47,8 +49,13 @@ interface Keyspace {
             }
 
             @Override
-            public void abandonWrites(Caller caller) {
-                client.abandonWrites(caller);
+            public Consumer<Caller> prepareAbandonment() {
+                return client.prepareAbandonment();
+            }
+
+            @Override
+            public void pollServerTimes() {
+                client.pollServerTimes();
             }
 
             @Override

@@ -1,6 +1,8 @@
 package io.shardfence.server.resp;
 
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Measures the time during which the event loop has been polling, and detects the pauses in between. */
@@ -13,6 +15,7 @@ final class LoopMonitor {
     private static final int RECOVERY_TICK_COUNT = 40;
 
     private final EventExecutor executor;
+    private List<Runnable> pollWaiters = new ArrayList<>();
     private long tickCount;
     private long lastTickNs;
     private long recoveredTickCount;
@@ -33,6 +36,21 @@ final class LoopMonitor {
     boolean wasPaused() {
         return tickCount < recoveredTickCount
                 || executor.ticker().nanoTime() - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS);
+    }
+
+    /** Runs {@code task} after a poll for input that begins after this call, and so shows every earlier close. */
+    void runAfterNextPoll(Runnable task) {
+        pollWaiters.add(task);
+        if (pollWaiters.size() == 1) {
+            // An executed task runs after the present poll, and a task that it schedules after the next.
+            executor.execute(this::awaitPoll);
+        }
+    }
+
+    private void awaitPoll() {
+        List<Runnable> tasks = pollWaiters;
+        pollWaiters = new ArrayList<>();
+        var unused = executor.schedule(() -> tasks.forEach(Runnable::run), 0, TimeUnit.NANOSECONDS);
     }
 
     private void runTick() {

@@ -104,9 +104,12 @@ final class OperationWindow {
         }
     }
 
-    /** Lets the writes of this connection, present or future, take effect only ahead of all that begin from now on. */
-    void abandonWrites() {
-        keyspace.abandonWrites(caller);
+    /**
+     * Lets the writes of this connection, present or future, take effect only ahead of all that have begun since
+     * {@code abandonment} was prepared.
+     */
+    void abandonWrites(Consumer<Caller> abandonment) {
+        abandonment.accept(caller);
     }
 
     /** Lets no write of this connection, present or future, make another attempt. */

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.shardfence.routing.Caller;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.io.IOException;
@@ -34,6 +35,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_TURN_COMMAND_COUNT = 1_024;
 
     private final Channel channel;
+    private final RouterContext router;
     private final Handshake handshake;
     private final MemoryBudget budget;
     private final Runnable turnTrigger;
@@ -45,18 +47,26 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final InputHistory history;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private int countedInputBytes;
+    /** The end of the input, which was read after the latest poll began and must not be parsed yet. */
+    private int unpolledBytes;
+    /** Dates from before the accept, for a close that the first poll shows. Null after that poll. */
+    private @Nullable Consumer<Caller> backlogAbandonment;
+
     private @Nullable StartingCommand startingCommand;
     private boolean hasNewInput;
     private boolean readDelayed;
     private boolean inputEnded;
-    private boolean endedAsBatch;
+    /** The commands that have arrived run even if the channel closes. */
+    private boolean abandoned;
     /** No further command is parsed, and the channel closes once the replies are sent. */
     private boolean closing;
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
-    RespConnection(Channel channel, RouterContext router, Handshake handshake) {
+    RespConnection(Channel channel, RouterContext router, Handshake handshake, Consumer<Caller> backlogAbandonment) {
         this.channel = channel;
+        this.router = router;
+        this.backlogAbandonment = backlogAbandonment;
         this.handshake = handshake;
         this.budget = router.memoryBudget();
         this.turnTrigger = router.turns().createTrigger(this::runTurn);
@@ -76,6 +86,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        router.monitor().runAfterNextPoll(() -> backlogAbandonment = null);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2 << 10, MAX_READ_BYTES));
         // There is no idle timeout, so a client whose host has failed would count toward the connection limit for ever.
@@ -87,12 +98,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Commands start only after the poll, because the same poll may show that their client has closed. */
+    /** Commands start only after the next poll. Their client may have closed this or another connection before it sent them,
+     * and the writes of that one must be abandoned first. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        history.recordInput(isIdle());
+        history.recordInput();
+        int byteCount = ((ByteBuf) message).readableBytes();
+        unpolledBytes += byteCount;
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
-        hasNewInput = true;
         countInputBytes();
         memory.bytes.recordInput();
         int maxInputBytes = handshake.isAuthenticated() && budget.getUsedBytes() < budget.getLimitBytes() / 4
@@ -104,7 +117,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         } else if (input.readableBytes() >= maxInputBytes) {
             channel.config().setAutoRead(false);
         }
-        turnTrigger.run();
+        router.monitor().runAfterNextPoll(() -> {
+            unpolledBytes -= byteCount;
+            hasNewInput = true;
+            turnTrigger.run();
+        });
     }
 
     @Override
@@ -122,8 +139,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        closing = true;
-        if (!endedAsBatch) {
+        if (!abandoned) {
+            closing = true;
             window.close();
         }
         memory.close();
@@ -140,11 +157,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void endInput() {
         inputEnded = true;
-        endedAsBatch = history.isBatch();
         if (!history.endsPromptly()) {
             window.cancelWrites();
-        } else if (!endedAsBatch && !isIdle()) {
-            window.abandonWrites();
+        } else if (!isIdle()) {
+            abandoned = true;
+            window.abandonWrites(
+                    backlogAbandonment != null
+                            ? backlogAbandonment
+                            : router.keyspace().prepareAbandonment());
         }
     }
 
@@ -181,7 +201,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         // Netty's epoll transport closes a half-closed channel on which reading resumes, which would lose the replies.
         if (!inputEnded) {
             // A closing connection reads and discards, because unread input would turn the close into a reset.
-            channel.config().setAutoRead(closing || (!readDelayed && (needsInput || !input.isReadable())));
+            channel.config()
+                    .setAutoRead(closing
+                            || (!readDelayed
+                                    && ((needsInput && unpolledBytes < MAX_READ_BYTES) || !input.isReadable())));
         }
         replies.writeReadyReplies();
         boolean isInsideCommand = needsInput && (input.isReadable() || !parser.isBetweenCommands());
@@ -201,9 +224,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 turnTrigger.run();
                 return false;
             }
-            Request request = parser.parseRequest(input, handshake.isAuthenticated());
+            Request request = parsePolledInput();
             if (request == null) {
-                closing = inputEnded && !parser.isAwaitingMemory();
+                closing = inputEnded && unpolledBytes == 0 && !parser.isAwaitingMemory();
                 if (!closing || (!input.isReadable() && parser.isBetweenCommands())) {
                     return !parser.isAwaitingMemory();
                 }
@@ -215,6 +238,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
         }
         return false;
+    }
+
+    private @Nullable Request parsePolledInput() {
+        int endIndex = input.writerIndex();
+        input.writerIndex(endIndex - unpolledBytes);
+        Request request = parser.parseRequest(input, handshake.isAuthenticated());
+        input.writerIndex(endIndex);
+        return request;
     }
 
     /** A client without credentials gets no memory for replies that it does not read. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.EventExecutor;
+import io.shardfence.routing.Caller;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
@@ -11,6 +12,8 @@ import io.shardfence.transport.TurnQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A server's router: speaks RESP as one standalone Redis server, on the node's event loop. */
@@ -25,6 +28,10 @@ public final class RespServer {
     private final @Nullable String password;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
     private long nextConnectionId = 1;
+    private long acceptCount;
+    /** Prepared at the first of the consecutive polls that have accepted connections. Null after a poll without any. */
+    private @Nullable Consumer<Caller> backlogAbandonment;
+
     private @Nullable Runnable onDrained;
 
     RespServer(
@@ -41,6 +48,9 @@ public final class RespServer {
                 new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}));
         this.sockets = sockets;
         this.password = password;
+        // A script may close its output before its connection is accepted, when it is too late to ask for times.
+        var unused = executor.scheduleWithFixedDelay(
+                keyspace::pollServerTimes, 0, LoopMonitor.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     /** {@code password} is null if clients need no AUTH. */
@@ -55,6 +65,7 @@ public final class RespServer {
 
     /** Serves {@code channel}, which must run on the client's event loop. */
     public void acceptConnection(Channel channel) {
+        Consumer<Caller> abandonment = prepareBacklogAbandonment();
         boolean isFull = connections.size() >= MAX_CONNECTION_COUNT;
         if (isFull || !sockets.admitClient(channel)) {
             String limit = isFull ? String.valueOf(MAX_CONNECTION_COUNT) : sockets.describeClientLimit();
@@ -63,7 +74,8 @@ public final class RespServer {
             var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);
             return;
         }
-        RespConnection connection = new RespConnection(channel, router, new Handshake(password, nextConnectionId++));
+        RespConnection connection =
+                new RespConnection(channel, router, new Handshake(password, nextConnectionId++), abandonment);
         connections.add(connection);
         router.keyspace().refreshServerTimes();
         channel.pipeline().addLast(connection);
@@ -78,6 +90,20 @@ public final class RespServer {
         onDrained = callback;
         List.copyOf(connections).forEach(RespConnection::closeGracefully);
         reportIfDrained();
+    }
+
+    /** No poll shows the close of a connection that is still in the listener's backlog. */
+    private Consumer<Caller> prepareBacklogAbandonment() {
+        long acceptIndex = ++acceptCount;
+        router.monitor().runAfterNextPoll(() -> {
+            if (acceptCount == acceptIndex) {
+                backlogAbandonment = null;
+            }
+        });
+        if (backlogAbandonment == null) {
+            backlogAbandonment = router.keyspace().prepareAbandonment();
+        }
+        return backlogAbandonment;
     }
 
     private void reportIfDrained() {

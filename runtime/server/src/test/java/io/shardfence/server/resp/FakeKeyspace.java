@@ -30,6 +30,10 @@ final class FakeKeyspace implements Keyspace {
     final Map<String, Status> failingKeys = new HashMap<>();
     int cancelledCount;
     int abandonmentCount;
+    long logicalTime;
+    /** The {@link #logicalTime} at which the latest abandonment was prepared. */
+    long abandonmentTime;
+
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
     private final Random random;
@@ -56,9 +60,16 @@ final class FakeKeyspace implements Keyspace {
     }
 
     @Override
-    public void abandonWrites(Caller caller) {
-        abandonmentCount++;
+    public Consumer<Caller> prepareAbandonment() {
+        long time = logicalTime;
+        return caller -> {
+            abandonmentCount++;
+            abandonmentTime = time;
+        };
     }
+
+    @Override
+    public void pollServerTimes() {}
 
     @Override
     public void refreshServerTimes() {}

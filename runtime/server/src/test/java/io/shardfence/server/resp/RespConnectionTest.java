@@ -184,6 +184,42 @@ class RespConnectionTest {
     }
 
     @Test
+    void firstCommandsOfAConnectionRunAsAbandoned() {
+        connection.sendLastBytes("SET a 1\n");
+
+        assertThat(connection.readReplies()).isEqualTo("+OK\r\n");
+        assertThat(connection.keyspace.abandonmentCount).isOne();
+    }
+
+    @Test
+    void writeOfAConnectionThatWasNeverIdleIsAbandoned() {
+        connection.sendBytes("DEL a\n");
+        for (int tick = 0; tick < 4 * InputHistory.MIN_WAIT_TICK_COUNT; tick++) {
+            connection.channel.advanceTimeBy(LoopMonitor.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            connection.sendBytes("GET b\n");
+        }
+        connection.keyspace.logicalTime = 1;
+
+        connection.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+        assertThat(connection.keyspace.abandonmentTime).isOne();
+    }
+
+    @Test
+    void abandonedPipelineRunsToItsEndAfterTheClose() {
+        int commandCount = 3 * OperationWindow.MAX_OPERATION_COUNT;
+        connection.sendLastBytes(IntStream.range(0, commandCount)
+                .mapToObj(index -> encodeCommand("SET", "key" + index, "value"))
+                .collect(Collectors.joining()));
+
+        connection.channel.close().syncUninterruptibly();
+        connection.readReplies();
+
+        assertThat(connection.keyspace.rows).hasSize(commandCount);
+        assertThat(connection.budget.getUsedBytes()).isZero();
+    }
+
+    @Test
     void closeCancelsTheRunningWriteAndThoseBehindIt() {
         connection.sendBytes("DEL a\nSET a 1\n");
 

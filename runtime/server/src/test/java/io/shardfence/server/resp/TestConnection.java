@@ -39,6 +39,7 @@ final class TestConnection {
     void sendBytes(String bytes) {
         if (channel.isOpen()) {
             channel.writeInbound(Unpooled.copiedBuffer(bytes, ISO_8859_1));
+            channel.runPendingTasks();
         }
     }
 
@@ -50,6 +51,8 @@ final class TestConnection {
 
     /** Completes every operation, and returns all the output. */
     String readReplies() {
+        // Input is parsed after a second poll.
+        channel.runPendingTasks();
         channel.runPendingTasks();
         while (keyspace.getPendingCount() > 0) {
             keyspace.completeOneOperation();
