@@ -33,6 +33,8 @@ that commits a move is built after the donor froze.
 
 The price: a version says between which two backups a row was written, and no more. Restoring to any time would need the log as well.
 
+A rollback broke both assumptions, that there is one marker and that versions only grow: see [shard-history.md](shard-history.md).
+
 ## Deletes
 
 The first plan was a tombstone in the row's own slot, which travels in table files for free. But every existence check would have to read the value,

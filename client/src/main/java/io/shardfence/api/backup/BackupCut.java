@@ -5,6 +5,7 @@ import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.routing.ClusterCut;
@@ -32,6 +33,7 @@ public final class BackupCut implements AutoCloseable {
     private final Set<Integer> releasedShards = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private volatile List<ShardCut> shards;
+    private List<ShardEntryId> baseCuts = List.of();
 
     /** {@code shards} is empty for a new backup, and otherwise what an earlier process has cut. */
     public BackupCut(ShardfenceClient client, String backupId, List<ShardCut> shards) {
@@ -45,6 +47,11 @@ public final class BackupCut implements AutoCloseable {
                 TimeUnit.SECONDS);
     }
 
+    /** Makes {@link #takeCut} ask each shard whether its history contains its element of {@code cuts}. */
+    public void setBaseCuts(List<ShardEntryId> cuts) {
+        baseCuts = cuts;
+    }
+
     /**
      * Cuts every shard, and repeats that for up to {@code retryDuration} until the cuts are one instant. Returns whether
      * they are. The caller holds an acknowledged stop, under which it has read {@code status}.
@@ -54,7 +61,8 @@ public final class BackupCut implements AutoCloseable {
         TakeCut.Builder request = TakeCut.newBuilder().setBackupId(backupId).setMaxPauseMs((int) maxPause.toMillis());
         for (int attempt = 1; ; attempt++) {
             ClusterCut cut = Failures.awaitResult(
-                    client.takeCut(request.setAttempt(attempt).build(), status.getShardCount()), "cut the shards");
+                    client.takeCut(request.setAttempt(attempt).build(), baseCuts, status.getShardCount()),
+                    "cut the shards");
             shards = cut.shards();
             Failures.requireOk(cut.outcome());
             if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {

@@ -20,9 +20,10 @@ public final class BackupEvents {
         return admin.executeCommand(command.build()).getOutcome();
     }
 
-    public static boolean isFinished(AdminClient admin, String backupId) {
+    /** Returns whether this cluster has recorded the beginning of the backup. */
+    public static boolean isBegun(AdminClient admin, String backupId) {
         OutcomeQuery.Builder query =
-                OutcomeQuery.newBuilder().setId(getCommandId(backupId, BackupEvent.BACKUP_EVENT_FINISH));
+                OutcomeQuery.newBuilder().setId(getCommandId(backupId, BackupEvent.BACKUP_EVENT_BEGIN));
         Outcome outcome = Outcomes.getOutcome(
                 admin.sendRequest(AdminRequest.newBuilder().setOutcome(query).build()));
         if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_NOT_FOUND) {

@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
@@ -174,12 +175,12 @@ public final class ShardfenceClient implements AutoCloseable {
     }
 
     /** For backups. See {@link ClusterClient#takeCut}. The future never fails. */
-    public CompletableFuture<ClusterCut> takeCut(TakeCut request, int shardCount) {
+    public CompletableFuture<ClusterCut> takeCut(TakeCut request, List<ShardEntryId> baseCuts, int shardCount) {
         return tracker.submitRequest(
                 runtime,
                 0,
                 failure -> new ClusterCut(Outcomes.createRetryable(failure.reason()), List.of(), false),
-                callback -> client.takeCut(request, shardCount, timeoutMs, callback));
+                callback -> client.takeCut(request, baseCuts, shardCount, timeoutMs, callback));
     }
 
     /** For backups. See {@link ClusterClient#sendBackupQuery}. The future never fails. */

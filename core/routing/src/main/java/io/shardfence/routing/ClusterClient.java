@@ -17,6 +17,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
@@ -181,8 +182,13 @@ public final class ClusterClient implements Endpoint {
     }
 
     /** Makes one attempt to pin every shard at one instant. {@code timeoutMs} is per request. */
-    public void takeCut(TakeCut request, int shardCount, long timeoutMs, Consumer<ClusterCut> callback) {
-        new CutAttempt(queries, request, shardCount, timeoutMs, callback).start();
+    public void takeCut(
+            TakeCut request,
+            List<ShardEntryId> baseCuts,
+            int shardCount,
+            long timeoutMs,
+            Consumer<ClusterCut> callback) {
+        new CutAttempt(queries, request, baseCuts, shardCount, timeoutMs, callback).start();
     }
 
     /** Sends {@code query} to {@code node}, whether or not that leads the shard. */

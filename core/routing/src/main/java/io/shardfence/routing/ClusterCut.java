@@ -3,6 +3,7 @@ package io.shardfence.routing;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntryId;
 import java.util.List;
 
 /**
@@ -10,6 +11,26 @@ import java.util.List;
  * release. With {@code oneInstant} the cluster held exactly these rows at some moment during the attempt.
  */
 public record ClusterCut(Outcome outcome, List<ShardCut> shards, boolean oneInstant) {
+    /** Returns the entries of {@code cuts}, with which a later backup names this one as its base. */
+    public static List<ShardEntryId> listEntryIds(List<ShardCut> cuts) {
+        return cuts.stream()
+                .map(cut -> ShardEntryId.newBuilder()
+                        .setLeadershipId(cut.getLeadershipId())
+                        .setIndex(cut.getIndex())
+                        .build())
+                .toList();
+    }
+
+    /**
+     * Returns whether {@code cuts}, which were requested with {@code baseCuts}, continue that backup's history. One shard that does
+     * not suffices for a full backup of all, because its chunks may since have moved to any other.
+     */
+    public static boolean continuesBase(List<ShardCut> cuts, List<ShardEntryId> baseCuts) {
+        return !baseCuts.isEmpty()
+                && baseCuts.size() <= cuts.size()
+                && cuts.stream().noneMatch(ShardCut::getLacksBaseCut);
+    }
+
     /** Returns the cuts with their chunks in {@code space}. Shards apply a split at different times. */
     public List<ShardCut> refineShards(ChunkSpace space) {
         return shards.stream()

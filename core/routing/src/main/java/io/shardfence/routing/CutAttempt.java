@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TakeCut;
 import java.util.ArrayList;
@@ -25,15 +26,23 @@ final class CutAttempt {
 
     private final ShardQueries queries;
     private final TakeCut request;
+    private final List<ShardEntryId> baseCuts;
     private final long timeoutMs;
     private final Consumer<ClusterCut> callback;
     private final List<ShardCut> cuts;
     private Outcome outcome = Outcomes.createOk().build();
     private boolean unchanged = true;
 
-    CutAttempt(ShardQueries queries, TakeCut request, int shardCount, long timeoutMs, Consumer<ClusterCut> callback) {
+    CutAttempt(
+            ShardQueries queries,
+            TakeCut request,
+            List<ShardEntryId> baseCuts,
+            int shardCount,
+            long timeoutMs,
+            Consumer<ClusterCut> callback) {
         this.queries = queries;
         this.request = request;
+        this.baseCuts = baseCuts;
         this.timeoutMs = timeoutMs;
         this.callback = callback;
         cuts = new ArrayList<>(Collections.nCopies(shardCount, ShardCut.getDefaultInstance()));
@@ -82,6 +91,9 @@ final class CutAttempt {
             ShardQuery.Builder shardQuery = ShardQuery.newBuilder()
                     .setShard(shard)
                     .setBackup(query.setCutIndex(cuts.get(shard).getIndex()));
+            if (query.hasTakeCut() && shard < baseCuts.size()) {
+                shardQuery.getBackupBuilder().setBaseCut(baseCuts.get(shard));
+            }
             queries.sendToLeader(shardQuery, timeoutMs, result -> {
                 recordResult(shard, result);
                 if (--pendingCount[0] > 0) {

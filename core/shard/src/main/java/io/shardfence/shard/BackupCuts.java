@@ -88,7 +88,7 @@ final class BackupCuts {
 
     void handleQuery(BackupQuery query, Consumer<ShardQueryReply.Builder> respond) {
         if (query.hasTakeCut()) {
-            takeCut(query.getTakeCut(), respond);
+            takeCut(query, respond);
         } else if (query.hasUpload()) {
             respond.accept(useCut(query, cut -> server.backupWork().pollUpload(cut, query.getUpload())));
         } else {
@@ -118,10 +118,11 @@ final class BackupCuts {
 
     /** A replica that has not heard of the backup since its start pins nothing. One that has may pin again during its replay. */
     void applyCut(long index, TakeCut entry) {
+        long leadershipId = state.getHistory().recordEntry().getLeadershipId();
         Backup backup = backups.get(entry.getBackupId());
         if (backup != null && entry.getAttempt() > backup.getPinnedAttempt()) {
-            backup.replaceCut(
-                    new PinnedCut(server, state, snapshots, entry, index, () -> retainBackup(entry.getBackupId())));
+            backup.replaceCut(new PinnedCut(
+                    server, state, snapshots, entry, index, leadershipId, () -> retainBackup(entry.getBackupId())));
         }
     }
 
@@ -161,7 +162,8 @@ final class BackupCuts {
         }
     }
 
-    private void takeCut(TakeCut request, Consumer<ShardQueryReply.Builder> respond) {
+    private void takeCut(BackupQuery query, Consumer<ShardQueryReply.Builder> respond) {
+        TakeCut request = query.getTakeCut();
         if (request.getMaxPauseMs() < 0 || request.getMaxPauseMs() > Limits.MAX_CUT_PAUSE_MS) {
             respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID));
             return;
@@ -170,10 +172,13 @@ final class BackupCuts {
         Proposals.Listener listener = new Proposals.Listener() {
             @Override
             public void onEntryApplied(boolean accepted) {
+                boolean lacksBaseCut = query.hasBaseCut() && !state.getHistory().containsEntry(query.getBaseCut());
                 respond.accept(
                         backup.pinned == null
                                 ? QueryHandler.createReply(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED)
-                                : describeCut(backup.pinned.getCut()));
+                                : describeCut(backup.pinned.getCut().toBuilder()
+                                        .setLacksBaseCut(lacksBaseCut)
+                                        .build()));
             }
 
             @Override

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.CopyWaitReason;
 import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.Replica;
 import io.shardfence.shard.CopyRequests.Sent;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
@@ -20,9 +21,13 @@ import io.shardfence.shard.state.ShardState;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Streams one copy from the donor's leader. It remembers nothing that the recipient's cursor cannot restore. */
 final class CopySender {
+    private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
+
     private static final long REFUSAL_BACKOFF_MS = 10;
     private static final long ABSENT_MEMBER_BACKOFF_MS = 100;
     private static final long DISK_FULL_BACKOFF_MS = 1_000;
@@ -40,6 +45,7 @@ final class CopySender {
 
     private final ServerContext server;
     private final ShardState state;
+    private final Replica replica;
     private final Copy copy;
     private final CopySource source;
     private final ExportDelegator delegator;
@@ -56,6 +62,9 @@ final class CopySender {
 
     private @Nullable RecentChanges recentChanges;
     private boolean probeNeeded;
+    private boolean awaitsReadConfirmation;
+    /** The recipient holds changes that the donor has lost. */
+    private boolean diverged;
 
     /** Why the recipient has not taken the latest request. */
     private CopyWaitReason recipientWait = CopyWaitReason.COPY_WAIT_REASON_NONE;
@@ -85,11 +94,18 @@ final class CopySender {
         PREPARE_SENT
     }
 
-    CopySender(ServerContext server, ShardState state, Copy copy, ExportDelegator delegator, Runnable onReportChange) {
+    CopySender(
+            ServerContext server,
+            ShardState state,
+            Replica replica,
+            Copy copy,
+            ExportDelegator delegator,
+            Runnable onReportChange) {
         this.delegator = delegator;
         this.server = server;
         this.throttle = new TokenBucket(server.env().scheduler(), MAX_THROTTLE_CREDIT_US);
         this.state = state;
+        this.replica = replica;
         this.copy = copy;
         this.source =
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
@@ -131,7 +147,9 @@ final class CopySender {
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
                         && (requests.isEmpty() ? !source.isComplete(cursor) || !sendsChanges() : isScanningTables()));
-        if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
+        if (diverged) {
+            line.setState(CopyState.COPY_STATE_MISMATCH);
+        } else if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
             line.setState(CopyState.COPY_STATE_CAUGHT_UP);
         }
     }
@@ -438,10 +456,12 @@ final class CopySender {
     private void resumeAt(CopyReply reply, boolean probe) {
         discardInFlight();
         boolean awaitsMember = recipientWait == CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT;
+        boolean canResume = source.canResumeAt(reply.getCursor());
+        if (!canResume) {
+            checkForDivergence(reply.getCursor());
+        }
         // A table file costs too much to be built for a recipient that will refuse it.
-        probeNeeded = source.isBehind(reply.getCursor())
-                || awaitsMember
-                || (reply.getDiskFull() && source.needsTable(reply.getCursor()));
+        probeNeeded = !canResume || awaitsMember || (reply.getDiskFull() && source.needsTable(reply.getCursor()));
         if (probeNeeded || !probe) {
             long backoffMs = awaitsMember ? ABSENT_MEMBER_BACKOFF_MS : REFUSAL_BACKOFF_MS;
             retryTimeMs = server.getNowMs() + (reply.getDiskFull() ? DISK_FULL_BACKOFF_MS : backoffMs);
@@ -459,6 +479,25 @@ final class CopySender {
                 markCaughtUp();
             }
         }
+    }
+
+    /** The entry that {@code recipientCursor} names was committed, so a replica that lacks it after a confirmed read has lost it. */
+    private void checkForDivergence(CopyCursor recipientCursor) {
+        if (diverged || awaitsReadConfirmation) {
+            return;
+        }
+        awaitsReadConfirmation = true;
+        replica.confirmRead(confirmed -> {
+            awaitsReadConfirmation = false;
+            if (confirmed && !source.canResumeAt(recipientCursor)) {
+                LOG.warn(
+                        "shard={} copy={} will restart, because its recipient's cursor is not of this shard's history",
+                        state.getShard(),
+                        copy.getId());
+                diverged = true;
+                onReportChange.run();
+            }
+        });
     }
 
     private void setAcceptedCursor(CopyCursor accepted) {

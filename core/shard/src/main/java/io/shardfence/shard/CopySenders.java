@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.CopyState;
+import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardProbe;
@@ -12,15 +13,22 @@ import org.jspecify.annotations.Nullable;
 final class CopySenders {
     private final ServerContext server;
     private final ShardState state;
+    private final Replica replica;
     private final ExportDelegator delegator;
     private final Runnable onReportChange;
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
     private boolean hasDelayedWrites;
 
-    CopySenders(ServerContext server, ShardState state, ExportDelegator delegator, Runnable onReportChange) {
+    CopySenders(
+            ServerContext server,
+            ShardState state,
+            Replica replica,
+            ExportDelegator delegator,
+            Runnable onReportChange) {
         this.delegator = delegator;
         this.server = server;
         this.state = state;
+        this.replica = replica;
         this.onReportChange = onReportChange;
     }
 
@@ -57,7 +65,7 @@ final class CopySenders {
         }
         for (Copy copy : state.getCopies().getAll()) {
             if (needsSender(copy) && !senders.containsKey(copy.getId())) {
-                senders.put(copy.getId(), new CopySender(server, state, copy, delegator, onReportChange));
+                senders.put(copy.getId(), new CopySender(server, state, replica, copy, delegator, onReportChange));
             }
         }
         advanceAll();

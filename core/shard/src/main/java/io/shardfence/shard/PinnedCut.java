@@ -37,6 +37,7 @@ final class PinnedCut {
             OpenSnapshots snapshots,
             TakeCut entry,
             long index,
+            long leadershipId,
             Runnable onRead) {
         this.server = server;
         this.snapshots = snapshots;
@@ -46,6 +47,7 @@ final class PinnedCut {
         cut = ShardCut.newBuilder()
                 .setShard(state.getShard())
                 .setIndex(index)
+                .setLeadershipId(leadershipId)
                 .setRowVersion(rows.getFormat().getVersion())
                 .setChunkCount(state.getSpace().chunkCount())
                 .addAllChunks(rows.getChunks())

@@ -71,7 +71,7 @@ final class ShardReplica implements StateMachine {
         proposals = new Proposals(replica);
         delegator = new ExportDelegator(server, replica);
         followerExports = new FollowerExports(server, state);
-        senders = new CopySenders(server, state, delegator, this::requestReport);
+        senders = new CopySenders(server, state, replica, delegator, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
         cuts = new BackupCuts(server, state, replica, proposals, operations, snapshots);
@@ -114,6 +114,9 @@ final class ShardReplica implements StateMachine {
         ShardEntry entry = prepared.getEntry();
         Proposals.Listener listener = proposal != null ? proposal.listener() : Proposals.Listener.NONE;
         appliedIndex = index;
+        long leadershipId = replica.getAppliedLeadershipId();
+        // An entry of data directory 5 has its term as its id, and other replicas have applied it without recording it.
+        state.getHistory().beginEntry(leadershipId == term ? 0 : leadershipId, index);
         boolean accepted = switch (entry.getActionCase()) {
             case DIRECTIVE -> directiveActions.applyDirective(entry.getDirective());
             case WRITES -> applyWrites(entry.getWrites(), listener);

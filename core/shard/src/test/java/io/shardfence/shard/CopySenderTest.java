@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
+import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
@@ -22,6 +24,7 @@ class CopySenderTest {
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
+    private final ScriptedReplica replica = new ScriptedReplica();
 
     /** A deposed leader's rows are older than the changes that the recipient's cursor already counts. */
     @Test
@@ -34,6 +37,29 @@ class CopySenderTest {
         sender.onReply(createRefusal(takeRequest(), cursor));
 
         assertThat(takeRequest().hasBatch()).isFalse();
+    }
+
+    /** Without the confirmation the replica may be a deposed leader, which lacks the entry only so far. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmedLeaderReportsACursorOfALostHistory(boolean confirmed) {
+        donor.leadershipId = 1;
+        CopySender sender = startSender(MovePhase.MOVE_PHASE_COPY);
+        CopyRequest scan = takeRequest();
+        donor.writeRows(2, "value");
+        CopyCursor.Builder cursor = CopyCursor.newBuilder()
+                .setScanComplete(true)
+                .setChangeCount(1)
+                .setLastChange(donor.createSource(1).buildPrepare().getLastChange().toBuilder()
+                        .setLeadershipId(2));
+
+        sender.onReply(createRefusal(scan, cursor));
+        assertThat(takeRequest().hasBatch()).isFalse();
+        replica.reads.remove().onConfirmation(confirmed);
+
+        CopyReport.Builder line = donor.state.createCopyReport(donor.getCopy(1));
+        sender.describeProgress(line);
+        assertThat(line.getState()).isEqualTo(confirmed ? CopyState.COPY_STATE_MISMATCH : CopyState.COPY_STATE_COPYING);
     }
 
     @Test
@@ -93,6 +119,7 @@ class CopySenderTest {
         CopySender sender = new CopySender(
                 server.context,
                 donor.state,
+                replica,
                 donor.getCopy(1),
                 new ExportDelegator(server.context, new ScriptedReplica()),
                 () -> {});

@@ -140,7 +140,7 @@ final class ScriptedReplica implements Replica {
 
     @Override
     public long getAppliedLeadershipId() {
-        return getTerm();
+        return getTerm() << Integer.SIZE;
     }
 
     @Override

@@ -14,6 +14,8 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.shard.state.RowAddress;
@@ -110,6 +112,28 @@ class ShardReplicaTest {
     }
 
     @Test
+    void cutSaysWhetherTheShardsHistoryContainsItsBase() {
+        ShardCut base = takeCut("base", null);
+        ShardEntryId baseId = ShardEntryId.newBuilder()
+                .setLeadershipId(base.getLeadershipId())
+                .setIndex(base.getIndex())
+                .build();
+
+        assertThat(base.getLacksBaseCut()).isFalse();
+        assertThat(takeCut("continued", baseId).getLacksBaseCut()).isFalse();
+        assertThat(takeCut(
+                                "other-history",
+                                baseId.toBuilder()
+                                        .setLeadershipId(base.getLeadershipId() + 1)
+                                        .build())
+                        .getLacksBaseCut())
+                .isTrue();
+        assertThat(takeCut("lost-suffix", baseId.toBuilder().setIndex(100).build())
+                        .getLacksBaseCut())
+                .isTrue();
+    }
+
+    @Test
     void readThatSpansASplitWaitsForTheFreezeOfItsNewChunk() {
         sendOperation(OperationKind.OPERATION_KIND_GET);
         completeRead(true);
@@ -180,6 +204,17 @@ class ShardReplicaTest {
                 .setKey(ByteString.copyFromUtf8("key"))
                 .build();
         server.sendOperation(shard, operation);
+    }
+
+    private ShardCut takeCut(String backupId, ShardEntryId baseCut) {
+        ShardQuery.Builder query = ShardQuery.newBuilder();
+        query.getBackupBuilder().getTakeCutBuilder().setBackupId(backupId).setAttempt(1);
+        if (baseCut != null) {
+            query.getBackupBuilder().setBaseCut(baseCut);
+        }
+        shard.onQuery(ScriptedServer.PEER, query.build());
+        replica.commitProposals(shard);
+        return takeQueryReply().getBackup().getCut();
     }
 
     private void completeRead(boolean confirmed) {

@@ -60,6 +60,7 @@ enum Bounds {
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
+    DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),
     TWO_SPLITS(Specification.SPLIT, "maxMoves = 2"),
 

@@ -24,6 +24,8 @@ enum Goal {
     REPLAY_FINDS_ROWS(Bounds.REPLAYED_FILES, "ReplayFindsRows"),
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
+    COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
+    INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),
     RESUMED_RESTORE_FINISHES(Bounds.THREE_RESTORERS, "ResumedRestoreFinishes"),
     SPLIT_ENDS_PREPARED_MOVE(Bounds.CONCURRENT_MOVES, "SplitEndsPreparedMove"),
     WRITTEN_QUARTER_MOVES(Bounds.TWO_SPLITS, "WrittenQuarterMoves"),

@@ -105,6 +105,17 @@ public enum Race implements KnownRace {
     EARLY_CONFIRMATION(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A shard confirms its cut before all have cut."),
     DEPOSED_LEADER_CONFIRMS(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed from stale state."),
     UPLOAD_IGNORES_INDEX(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A replica uploads whichever cut it has."),
+    CURSOR_IS_A_COUNT(
+            Bounds.DONOR_ROLLBACK, "CommitKeepsRows", "A donor resumes at any change count that it has reached."),
+    CURSOR_OMITS_LATER_READS(
+            Bounds.DONOR_ROLLBACK, "CommitKeepsRows", "A cursor names only the last change that it counts."),
+    RECEIPTS_COMPARE_COUNTS(
+            Bounds.DONOR_ROLLBACK, "CommitKeepsRows", "Receipts match by their freeze positions alone."),
+    BASE_IS_A_VERSION(Bounds.DONOR_ROLLBACK, "IncrementIsExact", "A backup builds on a base of any history."),
+    ONLY_OWNER_CHECKS_BASE(
+            Bounds.DONOR_ROLLBACK,
+            "IncrementIsExact",
+            "A shard that has its own cut of the base uploads only changes."),
     SPLIT_KEEPS_COPIES(Bounds.TWO_SPLITS, "SplitKeepsOwners", "A copy outlives a split, with its former chunk index."),
     SPLIT_BEFORE_CLOSE(
             Bounds.TWO_SPLITS, "SplitKeepsOwners", "A split does not wait until committed moves are closed."),

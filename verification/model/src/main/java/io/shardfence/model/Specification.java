@@ -14,6 +14,7 @@ enum Specification {
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     ROLLBACK("rollback.pml", "ACTIONS 4"),
     CUT("cut.pml", "ATTEMPTS 2"),
+    HISTORY("history.pml", "MAX_INDEX 5"),
     SPLIT("split.pml", "MOVES 3"),
     RESTORE("restore.pml", "RESTORERS 3");
 

@@ -23,6 +23,7 @@ final class Workspace implements AutoCloseable {
             "races.pml",
             "recovery.pml",
             "cut.pml",
+            "history.pml",
             "restore.pml",
             "split.pml",
             "rollback.pml",

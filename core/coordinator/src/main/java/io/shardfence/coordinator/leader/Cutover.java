@@ -106,13 +106,14 @@ final class Cutover {
         side.receipt = Receipt.newBuilder()
                 .setTerm(receiptTerm)
                 .setFreezePosition(line.getFreezePosition())
+                .setLastChange(line.getLastChange())
                 .build();
         Receipt donor = tracked.donor.receipt;
         Receipt recipient = tracked.recipient.receipt;
         if (donor == null || recipient == null) {
             return;
         }
-        if (donor.getFreezePosition() != recipient.getFreezePosition()) {
+        if (!context.rules().isSameFreeze(donor, recipient)) {
             restartCopy(tracked);
         } else if (tracked.copy.isReshard()) {
             tracked.setStage(MoveStage.RECEIPTED);
@@ -145,7 +146,7 @@ final class Cutover {
     private void restartCopy(TrackedCopy tracked) {
         if (tracked.stage != MoveStage.NO_MOVE && tracked.stage.isBefore(MoveStage.DECIDING)) {
             LOG.warn(
-                    "a batch was damaged or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
+                    "a batch was damaged, the donor has lost entries or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
                     context.term(),
                     tracked.moveId,
                     tracked.copy.getDonor(),

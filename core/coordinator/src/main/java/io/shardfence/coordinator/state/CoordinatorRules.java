@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.state;
 
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Receipt;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +37,12 @@ public class CoordinatorRules {
     /** A commit needs receipts that were issued under its own term. Race: no-term-fence. */
     public boolean isCurrentReceipt(long receiptTerm, long commitTerm) {
         return receiptTerm == commitTerm;
+    }
+
+    /** Both receipts must name one state of the donor. A freeze position alone repeats after a rollback of the donor. */
+    public final boolean isSameFreeze(Receipt donor, Receipt recipient) {
+        return donor.getFreezePosition() == recipient.getFreezePosition()
+                && donor.getLastChange().equals(recipient.getLastChange());
     }
 
     /** A leader may have been deposed, so it answers no query from memory. Race: stale-leader-reply. */

@@ -83,7 +83,7 @@ final class MoveActions {
         return !(state.holds.isHeld() && context.isCoveredByStop(copy))
                 && context.rules.isCurrentReceipt(donor.getTerm(), context.term)
                 && context.rules.isCurrentReceipt(recipient.getTerm(), context.term)
-                && donor.getFreezePosition() == recipient.getFreezePosition();
+                && context.rules.isSameFreeze(donor, recipient);
     }
 
     /** Commits {@code moves}, whose receipts are the corresponding {@code commits}, as one map version. */

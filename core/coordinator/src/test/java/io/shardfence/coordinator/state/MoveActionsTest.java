@@ -73,6 +73,15 @@ class MoveActionsTest {
     }
 
     @Test
+    void commitNeedsReceiptsOfOneHistory() {
+        long move = script.openMove(1, 2, "");
+        Receipt.Builder receipt = script.createCommit(move).getDonorReceipt().toBuilder();
+        receipt.getLastChangeBuilder().setLeadershipId(1);
+        assertThat(script.commitMove(script.createCommit(move).setRecipientReceipt(receipt)))
+                .isFalse();
+    }
+
+    @Test
     void closeNeedsCommitAndBothShards() {
         long move = script.openMove(1, 2, "");
         assertThat(script.closeMove(move)).isFalse();

@@ -6,9 +6,12 @@ import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.StoredCopy;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One copy in a shard's replicated state, as its donor or as its recipient. Only this package changes it. */
@@ -20,6 +23,13 @@ public final class Copy {
 
     CopyState state;
     long changeCount;
+    /** Donor: the index of the entry that began the copy. */
+    long firstIndex;
+    /** Donor: the last entry that began the copy or changed its chunks. */
+    ShardEntryId lastChange;
+    /** Recipient: the row versions at which the copy has added delete records. */
+    final Set<Integer> deleteVersions;
+
     CopyCursor cursor;
     PrepareMove prepare;
     long byteCount;
@@ -38,6 +48,9 @@ public final class Copy {
         ranges = directive.getRangesList();
         state = stored.getState();
         changeCount = stored.getChangeCount();
+        firstIndex = stored.getFirstIndex();
+        lastChange = stored.getLastChange();
+        deleteVersions = new TreeSet<>(stored.getDeleteVersionsList());
         cursor = stored.getCursor();
         prepare = stored.getPrepare();
         byteCount = stored.getByteCount();
@@ -120,6 +133,9 @@ public final class Copy {
                 .setDirective(directive.toBuilder().clearRanges().addAllRanges(ranges))
                 .setState(state)
                 .setChangeCount(changeCount)
+                .setFirstIndex(firstIndex)
+                .setLastChange(lastChange)
+                .addAllDeleteVersions(deleteVersions)
                 .setCursor(cursor)
                 .setPrepare(prepare)
                 .setByteCount(byteCount)

@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.shard.state.RecentChanges.Change;
 import java.nio.ByteBuffer;
@@ -55,8 +56,21 @@ public final class CopySource {
                 && cursor.getChangeCount() == copy.changeCount;
     }
 
-    /** A replica that has applied fewer changes than the recipient holds is stale, and would send it older values. */
-    public boolean isBehind(CopyCursor cursor) {
+    /**
+     * Returns whether this replica has applied every change that a recipient at {@code cursor} may hold. If not, either the replica
+     * is stale, or the donor has lost entries and counts other changes under the same numbers.
+     */
+    public boolean canResumeAt(CopyCursor cursor) {
+        ShardEntryId lastChange = cursor.getLastChange();
+        boolean isEmpty = !cursor.hasScanCursor() && !cursor.getAwaitsConfirmation() && !cursor.getScanComplete();
+        return !isBehind(cursor)
+                && (isEmpty
+                        || lastChange.equals(copy.lastChange)
+                        || (lastChange.getIndex() >= copy.firstIndex && state.history.containsEntry(lastChange)));
+    }
+
+    /** A replica that has applied fewer changes than the recipient holds would send it older values. */
+    boolean isBehind(CopyCursor cursor) {
         return copy.changeCount < Math.max(cursor.getChangeCount(), cursor.getPassChangeCount());
     }
 
@@ -111,6 +125,7 @@ public final class CopySource {
                     batch == null
                             ? null
                             : batch.setFrom(from)
+                                    .setTo(addLastChange(batch.getTo(), from))
                                     .setChecksum(BatchChecksum.computeChecksum(batch))
                                     .build());
         };
@@ -148,12 +163,23 @@ public final class CopySource {
         PrepareMove.Builder prepare = PrepareMove.newBuilder()
                 .setMoveId(copy.getMoveId())
                 .setFreezePosition(copy.changeCount)
+                .setLastChange(copy.lastChange)
+                .setRowVersioning(state.getRowFormat().getVersioning())
                 .setMinDeleteVersion(state.deleteRecords.getMinVersion());
         state.writeRecords.exportRecords(
                 record -> state.copies.hasAnyChunk(
                         copy, record.getChunk(), record.getChunk() + record.getExtraChunkCount()),
                 prepare);
         return prepare.build();
+    }
+
+    /** Must follow the batch's read, which may see later changes than {@code to} counts. A faster replica may have built {@code from}. */
+    private CopyCursor addLastChange(CopyCursor to, CopyCursor from) {
+        ShardEntryId newest =
+                from.getLastChange().getIndex() > copy.lastChange.getIndex() ? from.getLastChange() : copy.lastChange;
+        return newest.getIndex() == 0
+                ? to
+                : to.toBuilder().setLastChange(newest).build();
     }
 
     private void scanRows(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -75,12 +76,16 @@ final class DeleteRecords {
         return ranges;
     }
 
+    static int decodeVersion(byte[] storeKey) {
+        return (int) ByteBuffer.wrap(storeKey).getLong(1);
+    }
+
     void recordDelete(int version, RowAddress row) {
         importRecord(StoreKeys.encodeKey(StoreKeys.DELETE_RECORD, version, row.position(), row.key()));
     }
 
     void importRecord(byte[] storeKey) {
-        int version = (int) ByteBuffer.wrap(storeKey).getLong(1);
+        int version = decodeVersion(storeKey);
         if (version < minVersion) {
             return;
         }
@@ -99,6 +104,14 @@ final class DeleteRecords {
         while (exceedsBudget()) {
             dropVersionsBelow(versions.firstKey() + 1);
         }
+    }
+
+    /** The shard must own none of {@code chunks}. The records still count toward the budget until their version is dropped. */
+    void discardRecords(Set<Integer> rowVersions, List<ChunkRange> chunks) {
+        List<Integer> storedVersions =
+                rowVersions.stream().filter(versions::containsKey).toList();
+        listRanges(storedVersions, chunks, state.getSpace(), new byte[0])
+                .forEach(range -> state.store.deleteRange(range.start(), range.end()));
     }
 
     void dropVersionsBelow(int version) {

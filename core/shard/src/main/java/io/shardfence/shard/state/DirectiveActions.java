@@ -86,6 +86,7 @@ public final class DirectiveActions {
         if (copy.prepare.getWriteRecordsList().stream().anyMatch(record -> record.getExtraChunkCount() > 0)) {
             state.env.tracer().hitProbe(ShardProbe.SPLIT_WRITE_RECORD_TRAVELLED);
         }
+        state.mergeRowVersioning(copy.prepare.getRowVersioning());
         state.deleteRecords.dropVersionsBelow(copy.prepare.getMinDeleteVersion());
         state.writeRecords.importRecords(copy.prepare);
         state.writeRecords.enforceLimits();
@@ -152,6 +153,8 @@ public final class DirectiveActions {
             return null;
         }
         if (copy.outgoing) {
+            copy.lastChange = state.history.recordEntry();
+            copy.firstIndex = copy.lastChange.getIndex();
             copy.ranges.forEach(range -> copy.byteCount += state.samples.sumBytes(range.getStart(), range.getEnd()));
         }
         state.copies.add(copy);
@@ -185,5 +188,7 @@ public final class DirectiveActions {
         state.store.deleteRange(
                 StoreKeys.encodeId(StoreKeys.ROW, storageId), StoreKeys.encodeId(StoreKeys.ROW, storageId + 1));
         copy.ranges.forEach(range -> state.samples.clear(range.getStart(), range.getEnd()));
+        // After a rollback of the donor, a later copy may bring an older row with the key of one of these records.
+        state.deleteRecords.discardRecords(copy.deleteVersions, copy.ranges);
     }
 }

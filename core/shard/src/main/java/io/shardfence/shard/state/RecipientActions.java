@@ -161,8 +161,13 @@ public final class RecipientActions {
         for (ByteString key : batch.getDeletedKeysList()) {
             stageRow(copy, key, null);
             state.deleteRecords.recordDelete(batch.getRowVersion(), RowAddress.locate(key, state.getSpace()));
+            copy.deleteVersions.add(batch.getRowVersion());
         }
-        batch.getDeleteRecordsList().forEach(record -> state.deleteRecords.importRecord(record.toByteArray()));
+        for (ByteString record : batch.getDeleteRecordsList()) {
+            byte[] storeKey = record.toByteArray();
+            state.deleteRecords.importRecord(storeKey);
+            copy.deleteVersions.add(DeleteRecords.decodeVersion(storeKey));
+        }
         return true;
     }
 
@@ -216,7 +221,8 @@ public final class RecipientActions {
         if (copy.getMoveId() != prepare.getMoveId()
                 || !copy.cursor.getScanComplete()
                 || !copy.cursor.getDeleteCursor().isEmpty()
-                || copy.cursor.getChangeCount() != prepare.getFreezePosition()) {
+                || copy.cursor.getChangeCount() != prepare.getFreezePosition()
+                || !copy.cursor.getLastChange().equals(prepare.getLastChange())) {
             return false;
         }
         if (copy.state == CopyState.COPY_STATE_COPYING) {

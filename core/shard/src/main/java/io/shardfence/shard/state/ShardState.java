@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredCopy;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here but {@link #setScrub} only reads.
+ * it, in log order; everything public here but {@link #setScrub} and {@link #getHistory} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -36,6 +37,7 @@ public final class ShardState {
     final ChangedKeys changedKeys;
     final DeleteRecords deleteRecords;
     final WriteRecords writeRecords;
+    final ShardHistory history;
     private final SessionFloors sessionFloors;
     /** The keys of the failed ingestions that the next checkpoint replaces. */
     private final List<byte[]> failedIngestionKeys = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class ShardState {
         samples = new ChunkSamples(store);
         rows = new RowStore(store, samples, prefetched);
         changedKeys = new ChangedKeys(store);
+        history = new ShardHistory(store);
         deleteRecords = new DeleteRecords(this, checkpoint.getDeleteRecords());
         savedEvictionBound = checkpoint.getEvictionBound();
         sessionFloors = new SessionFloors(store, env.tracer(), rules.getMaxSessionFloorCount());
@@ -71,7 +74,8 @@ public final class ShardState {
         }
         mapVersion = checkpoint.getMapVersion();
         fence = checkpoint.getFence();
-        rowFormat = new RowFormat(fence.getRowVersioning());
+        rowFormat =
+                new RowFormat(checkpoint.hasRowVersioning() ? checkpoint.getRowVersioning() : fence.getRowVersioning());
         scrub = checkpoint.getScrub();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
@@ -96,6 +100,7 @@ public final class ShardState {
             savedEvictionBound = writeRecords.getEvictionBound();
             ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder()
                     .setFence(fence)
+                    .setRowVersioning(rowFormat.getVersioning())
                     .setDeleteRecords(deleteRecords.toStored())
                     .setScrub(scrub)
                     .setMapVersion(mapVersion)
@@ -138,6 +143,10 @@ public final class ShardState {
     /** Returns the format of the values that {@link #readRows} and snapshots return. */
     public RowFormat getRowFormat() {
         return rowFormat;
+    }
+
+    public ShardHistory getHistory() {
+        return history;
     }
 
     public Ownership getOwnership() {
@@ -249,9 +258,9 @@ public final class ShardState {
                 .setByteCount(copy.byteCount)
                 .setBatchCount(copy.batchCount);
         if (copy.isFrozen()) {
-            report.setFreezePosition(copy.changeCount);
+            report.setFreezePosition(copy.changeCount).setLastChange(copy.lastChange);
         } else if (copy.state == CopyState.COPY_STATE_PREPARED) {
-            report.setFreezePosition(copy.cursor.getChangeCount());
+            report.setFreezePosition(copy.cursor.getChangeCount()).setLastChange(copy.cursor.getLastChange());
         }
         return report;
     }
@@ -285,10 +294,14 @@ public final class ShardState {
             space = new ChunkSpace(directive.getChunkCount());
         }
         fence = directive.toBuilder().clearCopies().build();
-        if (directive.getRowVersioning().getVersion() > rowFormat.getVersion()) {
-            rowFormat = new RowFormat(directive.getRowVersioning());
-            deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
-        }
+        mergeRowVersioning(directive.getRowVersioning());
+    }
+
+    /** Never lowers the row version or forgets a marker: after a rollback, the coordinator and the shards may disagree on both. */
+    void mergeRowVersioning(RowVersioning versioning) {
+        markCheckpointChanged();
+        rowFormat = rowFormat.mergeVersioning(versioning);
+        deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
     }
 
     /** Renumbers all that is kept by chunk, once the copies from before the split have ended. Rows are keyed by position, and stay. */

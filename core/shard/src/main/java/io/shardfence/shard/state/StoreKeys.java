@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next eight tables. The store splits its files by a key's first two bytes here, so they share those. */
+    /** Precedes the next nine tables. The store splits its files by a key's first two bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
@@ -22,6 +22,8 @@ final class StoreKeys {
     static final byte SESSION_FLOOR = 's';
     /** A gap that the checkpoint may lack, keyed by the log index of the failed ingestion. */
     static final byte FAILED_INGESTION = 'f';
+    /** The last index that {@link ShardHistory} has recorded, keyed by leadership id. */
+    static final byte LEADERSHIP = 'l';
 
     /** Keyed by storage id, position and key. */
     static final byte ROW = 'r';
@@ -104,6 +106,14 @@ final class StoreKeys {
         return allocateMetadataKey(FAILED_INGESTION, Long.BYTES)
                 .putLong(logIndex)
                 .array();
+    }
+
+    static byte[] encodeLeadership(long leadershipId) {
+        return allocateMetadataKey(LEADERSHIP, Long.BYTES).putLong(leadershipId).array();
+    }
+
+    static long decodeLeadership(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(METADATA_PREFIX.length + 1);
     }
 
     static KeyRange encodeTable(byte table) {

@@ -66,6 +66,7 @@ public final class WriteActions {
         if (copy != null) {
             copy.lastChangeBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
             state.changedKeys.recordChange(copy, row, copy.changeCount++, copy.lastChangeBytes);
+            copy.lastChange = state.history.recordEntry();
             state.markCheckpointChanged();
         }
         state.env.tracer().onRowChange(state.shard, row.chunk());

@@ -2,12 +2,19 @@ package io.shardfence.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardCheckpoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowVersionsTest {
     private final ScriptedShard donor = new ScriptedShard(0);
@@ -58,6 +65,75 @@ class RowVersionsTest {
         setRowVersion(2);
         assertThat(hasChangesFrom(recipient, 1)).isFalse();
         assertThat(hasChangesFrom(recipient, 2)).isTrue();
+    }
+
+    @Test
+    void directiveOfARolledBackCoordinatorLowersNoVersionAcrossARestart() {
+        setRowVersion(2);
+        donor.writeRow(ScriptedShard.createWrite(++sequence, "key", "value"));
+
+        setRowVersion(0);
+        donor.restoreFromCheckpoint();
+
+        assertThat(donor.readRow("key")).isEqualTo("value");
+        assertThat(donor.state.getRowFormat().getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void checkpointOfAnEarlierReleaseHasTheVersioningInItsFence() {
+        setRowVersion(1);
+        donor.writeRow(ScriptedShard.createWrite(++sequence, "key", "value"));
+        donor.state.saveChanges();
+        ShardCheckpoint checkpoint =
+                Protos.parse(ShardCheckpoint.parser(), donor.state.store.get(StoreKeys.CHECKPOINT));
+        donor.state.store.put(
+                StoreKeys.CHECKPOINT,
+                checkpoint.toBuilder().clearRowVersioning().build().toByteArray());
+
+        donor.restoreFromCheckpoint();
+
+        assertThat(donor.readRow("key")).isEqualTo("value");
+    }
+
+    /** The recipient has no marker, or that which the coordinator chose after its rollback. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void markersAndTheVersionTravelWithTheRows(int versionAfterRollback) {
+        donor.rowVersion = 2;
+        donor.applyDirective();
+        donor.writeRow(ScriptedShard.createWrite(++sequence, "first", "value"));
+        donor.rowMarker = "n".repeat(Limits.ROW_MARKER_BYTES);
+        recipient.rowMarker = donor.rowMarker;
+        setRowVersion(versionAfterRollback);
+        donor.writeRow(ScriptedShard.createWrite(++sequence, "second", "value"));
+
+        donor.moveAllTo(recipient, 1);
+        recipient.writeRow(ScriptedShard.createWrite(++sequence, "third", "value"));
+        recipient.restoreFromCheckpoint();
+
+        assertThat(List.of("first", "second", "third")).map(recipient::readRow).containsOnly("value");
+        assertThat(recipient.state.getRowFormat().getVersion()).isEqualTo(Math.max(2, versionAfterRollback));
+    }
+
+    /** After a rollback of the donor the records may be false. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void droppedCopyLeavesNoDeleteRecord(boolean deletesAfterTheScan) {
+        setRowVersion(1);
+        CopyDirective copy = ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY);
+        donor.applyDirective(copy);
+        recipient.applyDirective(copy);
+        if (deletesAfterTheScan) {
+            recipient.catchUp(1, donor);
+        }
+        writeAndDelete("key");
+        recipient.catchUp(1, donor);
+        assertThat(recipient.state.countDeleteRecordsBlocking()).isOne();
+
+        recipient.restoreFromCheckpoint();
+        recipient.applyDirective();
+
+        assertThat(recipient.state.countDeleteRecordsBlocking()).isZero();
     }
 
     private void assertNoStoredRecords() {

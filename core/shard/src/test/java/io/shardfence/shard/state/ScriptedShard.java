@@ -43,7 +43,12 @@ public final class ScriptedShard {
     private long sequence;
     public ShardState state;
     public int rowVersion;
+    /** 0 applies the entries as those of data directory 5, which have none. */
+    public long leadershipId;
+
+    String rowMarker = "m".repeat(Limits.ROW_MARKER_BYTES);
     int chunkCount = CHUNK_COUNT;
+    private long appliedIndex;
 
     public ScriptedShard(int shard) {
         this(shard, new FakeScheduler(shard));
@@ -101,9 +106,8 @@ public final class ScriptedShard {
                 .setTerm(term)
                 .setSequence(directiveSequence)
                 .setChunkCount(chunkCount)
-                .setRowVersioning(RowVersioning.newBuilder()
-                        .setVersion(rowVersion)
-                        .setMarker(ByteString.copyFromUtf8("m".repeat(Limits.ROW_MARKER_BYTES))))
+                .setRowVersioning(
+                        RowVersioning.newBuilder().setVersion(rowVersion).setMarker(ByteString.copyFromUtf8(rowMarker)))
                 .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
                 .addAllCopies(List.of(copies))
                 .build();
@@ -227,6 +231,7 @@ public final class ScriptedShard {
         boolean[] ready = {false};
         new EntryReads(state).prefetchEntry(entry.build(), () -> ready[0] = true);
         scheduler.waitUntil(() -> ready[0], TIMEOUT_MS);
+        state.getHistory().beginEntry(leadershipId, ++appliedIndex);
     }
 
     private void directBoth(ScriptedShard recipient, long id, MovePhase phase) {

@@ -17,10 +17,12 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.protocol.wire.WorkProgress;
+import io.shardfence.routing.ClusterCut;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
@@ -105,9 +107,18 @@ public final class RepositoryBackup {
         String id = catalog.createBackupId(admin.getBriefStatus().getTimeUs());
         try (BackupCut cut = new BackupCut(client, id, List.of())) {
             PendingBackup.Builder pending = beginBackup(id, full);
+            List<ShardEntryId> baseCuts = pending.getManifest().getCutsList();
+            cut.setBaseCuts(baseCuts);
             StatusReply held = taker.takeCut(cut);
+            if (pending.getManifest().getLayersCount() > 0 && !ClusterCut.continuesBase(cut.getShards(), baseCuts)) {
+                notices.accept(
+                        "taking a full backup, because the shards' logs do not contain the cut of the previous one");
+                pending.clearBaseRowVersion().getManifestBuilder().clearLayers();
+            }
             pending.addAllCuts(cut.getShards())
                     .getManifestBuilder()
+                    .clearCuts()
+                    .addAllCuts(ClusterCut.listEntryIds(cut.getShards()))
                     .setTimeUs(held.getTimeUs())
                     .setMapVersion(held.getMapVersion())
                     .setChunkCount(cut.getShards().get(0).getChunkCount())
@@ -151,10 +162,8 @@ public final class RepositoryBackup {
             BackupManifest newest = catalog.readManifest(null);
             if (newest.getLayersCount() >= MAX_LAYER_COUNT) {
                 reason = "the last " + (MAX_LAYER_COUNT - 1) + " were incremental";
-            } else if (!BackupEvents.isFinished(admin, newest.getBackupId())) {
-                // Its row versions may belong to another cluster of the same name, or to a history that was rolled
-                // back.
-                reason = "the cluster has no record of backup " + newest.getBackupId();
+            } else if (newest.getCutsCount() == 0) {
+                reason = "backup " + newest.getBackupId() + " is of an earlier release, and does not name its history";
             } else {
                 FileCheck.checkLayers(repository, newest.getLayersList());
                 return Optional.of(newest);
@@ -192,7 +201,12 @@ public final class RepositoryBackup {
         }
         Failures.requireOk(commit);
         BackupManifest manifest = catalog.publishBackup(pending);
-        Failures.requireOk(BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_FINISH, manifest.getTimeUs()));
+        // A resumed backup may be that of a predecessor with the same cluster id, and must not reset this cluster's
+        // backup age.
+        if (BackupEvents.isBegun(admin, id)) {
+            Failures.requireOk(
+                    BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_FINISH, manifest.getTimeUs()));
+        }
         catalog.deletePending(id);
         return manifest;
     }

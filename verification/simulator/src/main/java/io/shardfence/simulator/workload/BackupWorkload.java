@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.UploadCut;
 import io.shardfence.routing.ClusterClient;
@@ -48,6 +49,7 @@ public final class BackupWorkload {
     private final ClusterClient client;
     private final MemoryUploads uploads = new MemoryUploads();
     private Map<Integer, Long> baseRows = Map.of();
+    private List<ShardEntryId> baseCuts = List.of();
     private int baseRowVersion;
     private boolean stopped;
 
@@ -91,7 +93,8 @@ public final class BackupWorkload {
             client.sendAdminRequest(
                     AdminRequest.newBuilder().setCommand(begin).build(),
                     Draws.pickInt(random, 5, 2_000),
-                    reply -> client.takeCut(request, cluster.getTopology().getShardsCount(), TIMEOUT_MS, this::onCut));
+                    reply -> client.takeCut(
+                            request, baseCuts, cluster.getTopology().getShardsCount(), TIMEOUT_MS, this::onCut));
         }
 
         private void onCut(ClusterCut cut) {
@@ -100,6 +103,10 @@ public final class BackupWorkload {
                     ? cut.refineShards(new ChunkSpace(cluster.getTopology().getChunkCount()))
                     : cut.shards();
             if (cut.oneInstant() && claimsEveryChunkOnce()) {
+                if (!ClusterCut.continuesBase(cuts, baseCuts)) {
+                    baseCuts = List.of();
+                    baseRowVersion = 0;
+                }
                 pendingCount = cuts.size();
                 cuts.forEach(shard -> pollUpload(shard, Draws.pickOne(random, shard.getNodesList())));
                 return;
@@ -192,6 +199,7 @@ public final class BackupWorkload {
             if (!failed) {
                 recorder.getHistory().recordBackup(new BackupObservation(invokeNs, completeNs, rows));
                 baseRows = rows;
+                baseCuts = ClusterCut.listEntryIds(cuts);
                 baseRowVersion =
                         cuts.stream().mapToInt(ShardCut::getRowVersion).min().orElseThrow();
             }

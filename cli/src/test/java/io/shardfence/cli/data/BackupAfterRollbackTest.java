@@ -1,0 +1,124 @@
+package io.shardfence.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.local.LocalCluster;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.job.RepositoryBackup;
+import io.shardfence.backup.repository.Catalog;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.ChunkRange;
+import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.ShardCut;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The newest backup in a repository is of a history that the cluster has lost. */
+@Timeout(600)
+class BackupAfterRollbackTest {
+    private static final int CHUNK_COUNT = 4;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(new LocalClusterOptions(
+            1, 1, null, layout -> layout.setShardCount(1).setReplicaCount(1).setChunkCount(CHUNK_COUNT)));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void backupAfterARollbackOfTheServerIsFullAndTheNextOneIncremental() throws IOException {
+        TestRows.writeRows(cluster, Map.of("kept", "old"));
+        runBackup();
+        saveVolumes(List.of("server-1"));
+        TestRows.writeRows(cluster, Map.of("kept", "lost", "added", "lost"));
+        assertThat(runBackup().get("incremental").asBoolean()).isTrue();
+
+        restoreVolumes(List.of("server-1"));
+
+        assertThat(runBackup().get("incremental").asBoolean()).isFalse();
+        assertThat(runBackup().get("incremental").asBoolean()).isTrue();
+        assertBackupEqualsCluster();
+    }
+
+    @Test
+    void unfinishedBackupOfALostHistoryIsPublishedButIsNeitherTheLastBackupNorABase() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "lost"));
+        String lostId = runBackup().get("backup").asText();
+        restoreVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("later", "kept"));
+
+        try (Repository repository = Repository.open(RepositoryAccess.newBuilder()
+                        .setLocation(getRepositoryPath())
+                        .build());
+                ShardfenceClient client = TestRows.connectClient(cluster)) {
+            Catalog catalog = new Catalog(repository);
+            BackupManifest manifest = catalog.readManifest(lostId);
+            catalog.writePending(PendingBackup.newBuilder()
+                    .setManifest(manifest.toBuilder().clearLayers())
+                    .addCuts(ShardCut.newBuilder()
+                            .addChunks(ChunkRange.newBuilder().setEnd(CHUNK_COUNT)))
+                    .build());
+            PathUtils.delete(Path.of(getRepositoryPath(), "backups", lostId));
+            RepositoryBackup backup =
+                    new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {});
+            assertThatThrownBy(() -> backup.addBackup(false, cut -> {
+                        throw new IllegalStateException("the new cut fails");
+                    }))
+                    .hasMessage("the new cut fails");
+            assertThat(catalog.listBackupIds()).containsExactly(lostId);
+        }
+
+        assertThat(cluster.getAdmin().getStatus().hasLastBackup()).isFalse();
+        assertThat(runBackup().get("incremental").asBoolean()).isFalse();
+        assertBackupEqualsCluster();
+    }
+
+    private JsonNode runBackup() {
+        return cluster.runJson(0, "backup", "--repository", getRepositoryPath());
+    }
+
+    private String getRepositoryPath() {
+        return directory.resolve("repository").toString();
+    }
+
+    private void assertBackupEqualsCluster() {
+        Path saved = directory.resolve("saved.jsonl");
+        Path live = directory.resolve("live.jsonl");
+        cluster.runJson(0, "export", "--repository", getRepositoryPath(), "--output", saved.toString());
+        cluster.runJson(0, "export", "--output", live.toString());
+        assertThat(saved).isNotEmptyFile().hasSameTextualContentAs(live);
+    }
+
+    private void saveVolumes(List<String> nodes) throws IOException {
+        cluster.getLocalCluster().killNodes();
+        for (String node : nodes) {
+            PathUtils.copyDirectory(cluster.getDataDirectory(node), directory.resolve(node));
+        }
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+    }
+
+    private void restoreVolumes(List<String> nodes) throws IOException {
+        cluster.getLocalCluster().killNodes();
+        for (String node : nodes) {
+            PathUtils.deleteDirectory(cluster.getDataDirectory(node));
+            PathUtils.copyDirectory(directory.resolve(node), cluster.getDataDirectory(node));
+        }
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+    }
+}

@@ -1,0 +1,167 @@
+package io.shardfence.shard.state;
+
+import static io.shardfence.protocol.wire.MovePhase.MOVE_PHASE_COPY;
+import static io.shardfence.protocol.wire.MovePhase.MOVE_PHASE_FREEZE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.ShardEntryId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code restored} is the donor after a rollback: it applies some of the donor's entries, and then those of another leadership. */
+class ShardHistoryTest {
+    private static final CopyDirective COPY = ScriptedShard.createCopy(1, 0, 1, 1, MOVE_PHASE_COPY);
+
+    private final ScriptedShard donor = new ScriptedShard(0);
+    private final ScriptedShard restored = new ScriptedShard(0);
+    private final ScriptedShard recipient = new ScriptedShard(1);
+    private long sequence;
+
+    ShardHistoryTest() {
+        donor.leadershipId = 1;
+        restored.leadershipId = 1;
+        recipient.applyDirective(COPY);
+    }
+
+    @Test
+    void donorResumesAtACursorOfItsHistoryAfterElectionsAndARestart() {
+        donor.applyDirective(COPY);
+        writeKey(donor, "copied");
+        recipient.catchUp(1, donor);
+        writeKey(donor, "pending");
+        donor.leadershipId = 2;
+        writeKey(donor, "later");
+
+        donor.restoreFromCheckpoint();
+
+        assertThat(canResume(donor)).isTrue();
+    }
+
+    @Test
+    void donorDoesNotResumeAtAChangeCountThatItHasReachedAgain() {
+        List.of(donor, restored).forEach(shard -> shard.applyDirective(COPY));
+        recipient.catchUp(1, donor);
+        writeKey(donor, "lost");
+        recipient.catchUp(1, donor);
+        restored.leadershipId = 2;
+
+        for (int count = 0; count < 3; count++) {
+            assertThat(canResume(restored)).isFalse();
+            writeKey(restored, "new" + count);
+        }
+    }
+
+    @Test
+    void donorDoesNotResumeAScanThatHasReadALostWrite() {
+        for (ScriptedShard shard : List.of(donor, restored)) {
+            shard.writeRows(10, "value");
+            shard.applyDirective(COPY);
+        }
+        recipient.applyBatch(1, donor.buildBatch(1, getCursor(), 1));
+        assertThat(canResume(restored)).isTrue();
+        sequence = 10;
+        writeKey(donor, "lost");
+        recipient.applyBatch(1, donor.buildBatch(1, getCursor(), 1));
+
+        assertThat(getCursor().getChangeCount()).isZero();
+        assertThat(canResume(restored)).isFalse();
+    }
+
+    @Test
+    void donorDoesNotResumeACopyWhoseBeginningItHasLost() {
+        writeKey(donor, "lost");
+        donor.applyDirective(COPY);
+        recipient.catchUp(1, donor);
+
+        restored.leadershipId = 2;
+        restored.applyDirective(COPY);
+
+        assertThat(canResume(restored)).isFalse();
+    }
+
+    @Test
+    void donorDoesNotResumeAnEarlierCopyWithTheSameId() {
+        donor.applyDirective(COPY);
+        recipient.catchUp(1, donor);
+        donor.applyDirective();
+        writeKey(donor, "untracked");
+
+        donor.applyDirective(COPY);
+
+        assertThat(canResume(donor)).isFalse();
+    }
+
+    @Test
+    void copyOfAnEarlierReleaseResumesOnlyUntilItsChunksChange() {
+        donor.leadershipId = 0;
+        donor.applyDirective(COPY);
+        writeKey(donor, "copied");
+        recipient.catchUp(1, donor);
+        donor.leadershipId = 1;
+        assertThat(canResume(donor)).isTrue();
+
+        writeKey(donor, "later");
+
+        assertThat(canResume(donor)).isFalse();
+    }
+
+    @Test
+    void prepareAndReceiptsOfTwoHistoriesDoNotMatchAtEqualChangeCounts() {
+        List.of(donor, restored).forEach(shard -> shard.applyDirective(COPY));
+        restored.leadershipId = 2;
+        for (ScriptedShard shard : List.of(donor, restored)) {
+            writeKey(shard, "key" + shard.leadershipId);
+            shard.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, MOVE_PHASE_FREEZE));
+        }
+        recipient.catchUp(1, donor);
+
+        assertThat(recipient.applyPrepare(1, restored.createSource(1).buildPrepare()))
+                .isFalse();
+        assertThat(recipient.applyPrepare(1, donor.createSource(1).buildPrepare()))
+                .isTrue();
+        assertThat(getReceiptEntry(recipient))
+                .isEqualTo(getReceiptEntry(donor))
+                .isNotEqualTo(getReceiptEntry(restored));
+    }
+
+    @Test
+    void onlyTheOldestLeadershipsAreForgottenAcrossRestarts() {
+        ShardEntryId first = recordEntry(1);
+        ShardEntryId second = recordEntry(2);
+        for (int index = 3; index <= ShardHistory.MAX_LEADERSHIP_COUNT; index++) {
+            recordEntry(index);
+        }
+        donor.restoreFromCheckpoint();
+        assertThat(donor.state.getHistory().containsEntry(first)).isTrue();
+
+        recordEntry(ShardHistory.MAX_LEADERSHIP_COUNT + 1);
+        donor.restoreFromCheckpoint();
+
+        assertThat(donor.state.getHistory().containsEntry(first)).isFalse();
+        assertThat(donor.state.getHistory().containsEntry(second)).isTrue();
+    }
+
+    /** The ids descend, so that their order in the store is not that of the log. */
+    private ShardEntryId recordEntry(long index) {
+        donor.state.getHistory().beginEntry(Long.MAX_VALUE - index, index);
+        return donor.state.getHistory().recordEntry();
+    }
+
+    private void writeKey(ScriptedShard shard, String key) {
+        shard.writeRow(ScriptedShard.createWrite(++sequence, key, "value"));
+    }
+
+    private CopyCursor getCursor() {
+        return recipient.getCopy(1).getCursor();
+    }
+
+    private boolean canResume(ScriptedShard shard) {
+        return shard.createSource(1).canResumeAt(getCursor());
+    }
+
+    private static ShardEntryId getReceiptEntry(ScriptedShard shard) {
+        return shard.state.createCopyReport(shard.getCopy(1)).getLastChange();
+    }
+}
