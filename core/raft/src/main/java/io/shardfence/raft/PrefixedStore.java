@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A private namespace within a store. */
@@ -134,12 +135,14 @@ public final class PrefixedStore implements KeyValueStore {
                 int strippedByteCount,
                 byte[] newPrefix,
                 long maxBytes,
+                Predicate<byte[]> isValidKey,
                 Consumer<TableExport> onExport) {
             snapshot.exportTable(
                     addPrefixes(ranges),
                     prefix.length + strippedByteCount,
                     newPrefix,
                     maxBytes,
+                    isValidKey,
                     export -> onExport.accept(new TableExport(
                             export.table(), export.rowByteCount(), convertNextKey(export.nextKey()), export.failed())));
         }

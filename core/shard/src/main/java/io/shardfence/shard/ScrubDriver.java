@@ -165,7 +165,7 @@ final class ScrubDriver {
         ScrubProgress.Builder progress =
                 finished.progress().toBuilder().clearFoundDifference().clearDifferenceEnd();
         ScrubResult.Builder result = ScrubResult.newBuilder().addAllOutvotedNodes(vote.listOutvotedNodes());
-        if (vote.isUnanimous()) {
+        if (vote.isClean()) {
             server.env().tracer().hitProbe(ShardProbe.SCRUB_STEP_AGREED);
             advancePass(progress, shortest);
         } else if (!finished.progress().getFoundDifference()) {
@@ -178,7 +178,7 @@ final class ScrubDriver {
             progress.setOutvotedCount(progress.getOutvotedCount() + result.getOutvotedNodesCount());
         } else {
             LOG.error(
-                    "shard={} has replicas that differ after position {}, without a majority of independent replicas or"
+                    "shard={} has replicas that differ or have rows at wrong positions after position {}, without a majority of valid, independent replicas or"
                             + " without space to save the rows; nothing is discarded",
                     state.getShard(),
                     HexFormat.of().toHexDigits(progress.getCursor().getPosition()));

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 
 /** Compares every voter's answer to one scrub step. */
 record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
-    boolean isUnanimous() {
-        return streamDigests().distinct().count() == 1;
+    /** A rebuild may have given a row with a wrong position to every replica, so equal digests do not suffice. */
+    boolean isClean() {
+        return streamDigests().distinct().count() == 1 && streamDigests().allMatch(ScrubVote::hasValidPositions);
     }
 
     /** Returns the digest that ends first, so that every replica has read the rows that it covers. */
@@ -30,12 +31,17 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
             return List.of();
         }
         return streamDigests()
+                .filter(ScrubVote::hasValidPositions)
                 .filter(this::hasIndependentMajority)
                 .limit(1)
                 .flatMap(majority -> answersByNode.entrySet().stream()
                         .filter(answer -> !answer.getValue().getDigest().equals(majority)))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private static boolean hasValidPositions(ScrubDigest digest) {
+        return digest.getWrongPositionCount() == 0;
     }
 
     private boolean hasIndependentMajority(ScrubDigest digest) {

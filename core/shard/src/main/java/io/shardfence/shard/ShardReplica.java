@@ -83,6 +83,7 @@ final class ShardReplica implements StateMachine {
         measurer = new ChunkMeasurer(server, state, proposals);
         scrubReader = new ScrubReader(server, state);
         scrubDriver = new ScrubDriver(server, state, replica, proposals, scrubReader);
+        state.setDamageListener(this::markDamaged);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +121,28 @@ class StateStoreContractTest {
                             waitForResult(binding, onPage -> snapshot.readPage(List.of(ALL_KEYS), 2, 100, onPage));
                     assertThat(page.values()).containsExactly(key);
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "rocksdb"})
+    void exportFailsAtAnInvalidKey(String name) throws IOException {
+        try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
+            StateStore store = binding.restart();
+            List.of(new byte[] {1, 1}, new byte[] {1, 2}, new byte[] {1, 3}).forEach(key -> store.put(key, key));
+            try (StoreSnapshot snapshot = store.openSnapshot(ALL_KEYS)) {
+                TableExport export = waitForResult(
+                        binding,
+                        onExport -> snapshot.exportTable(
+                                List.of(ALL_KEYS),
+                                1,
+                                new byte[] {4},
+                                1_000,
+                                key -> !Arrays.equals(key, new byte[] {4, 2}),
+                                onExport));
+
+                assertThat(export).isEqualTo(TableExport.FAILED);
             }
         }
     }

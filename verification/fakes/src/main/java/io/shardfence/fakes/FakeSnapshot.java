@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of a {@link FakeStateStore}. Its calls complete after a seeded delay, in any order. */
@@ -58,6 +59,7 @@ final class FakeSnapshot implements StoreSnapshot {
             int strippedByteCount,
             byte[] newPrefix,
             long maxBytes,
+            Predicate<byte[]> isValidKey,
             Consumer<TableExport> onExport) {
         StateImage[] table = {StateImage.EMPTY};
         byte[] nextKey = visitRows(ranges, (key, value) -> {
@@ -73,7 +75,11 @@ final class FakeSnapshot implements StoreSnapshot {
             table[0] = table[0].put(newKey, value);
             return true;
         });
-        scheduleCompletion(ranges, () -> onExport.accept(writeTable(table[0], nextKey)), damage -> {});
+        boolean isValid = table[0].entries().keySet().stream().allMatch(isValidKey);
+        scheduleCompletion(
+                ranges,
+                () -> onExport.accept(isValid ? writeTable(table[0], nextKey) : TableExport.FAILED),
+                damage -> {});
     }
 
     @Override

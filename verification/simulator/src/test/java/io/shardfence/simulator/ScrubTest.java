@@ -79,6 +79,29 @@ class ScrubTest {
         assertAllReplicasHold(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL_PAGE_BYTES, 1 << 20})
+    void replicaWithARowAtAWrongPositionIsRebuilt(int pageBytes) {
+        startCluster(3, pageBytes);
+        Map<String, String> expected = readRows(getLeader());
+        flipPositionBit(getLeader());
+
+        assertThat(runScrub().getOutvotedReplicaCount()).isEqualTo(1);
+        assertAllReplicasHold(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void wrongPositionOnMostReplicasIsAConflictAndOutvotesNone(int replicaCount) {
+        startCluster(3, FULL_PAGE_BYTES);
+        getServers().subList(0, replicaCount).forEach(ScrubTest::flipPositionBit);
+
+        ScrubStatus status = runScrub();
+
+        assertThat(status.getConflictingShardCount()).isEqualTo(1);
+        assertThat(status.getOutvotedReplicaCount()).isZero();
+    }
+
     @Test
     void outvotedReplicaDoesNotServeAgainAfterARestart() {
         startCluster(3, FULL_PAGE_BYTES);
@@ -441,6 +464,10 @@ class ScrubTest {
 
     private static void changeRow(SimulatedNode node, int value) {
         node.getStateStore().put(listRowKeys(node).get(0), new byte[] {(byte) value});
+    }
+
+    private static void flipPositionBit(SimulatedNode node) {
+        WrongPositions.flipPositionBit(node, 0);
     }
 
     private static void damageRow(SimulatedNode node, int index) {

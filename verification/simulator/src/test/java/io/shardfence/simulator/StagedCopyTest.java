@@ -79,6 +79,24 @@ class StagedCopyTest {
         waitForAllRows(follower);
     }
 
+    /** Any replica may export, so only the last one has the right position. */
+    @Test
+    void rowAtAWrongPositionIsCopiedFromAnotherReplica() {
+        cluster.getTopology()
+                .getShards(0)
+                .getReplicasList()
+                .subList(0, 2)
+                .forEach(id -> WrongPositions.flipPositionBit(cluster.getNode(id), 0));
+
+        beginReshard();
+        waitForCommit();
+
+        for (int index = 0; index < ROW_COUNT; index++) {
+            assertThat(runOperation(OPERATION_KIND_GET, index, ByteString.EMPTY).value())
+                    .isEqualTo(VALUE);
+        }
+    }
+
     @Test
     void noFileIsKeptForADeadMember() {
         follower.retire();

@@ -93,7 +93,8 @@ record ScrubQueries(LeaderContext context) {
                     status,
                     "the replicas of shard " + shard + " differ after position "
                             + HexFormat.of().toHexDigits(progress.getConflictPosition())
-                            + " without a majority of independent replicas, or one could not save its rows;"
+                            + " without a majority of independent replicas, or one could not save its rows,"
+                            + " or most have a row at a wrong position;"
                             + " nothing was discarded, and reads depend on which one leads");
         }
     }

@@ -3,6 +3,7 @@ package io.shardfence.protocol.env;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A key range of a store at one instant. Every range passed to it must lie within that range, and is read in the order
@@ -37,14 +38,24 @@ public interface StoreSnapshot extends AutoCloseable {
      * Writes rows to a table file for {@link KeyValueStore#ingestTable}. Each key loses its first {@code
      * strippedByteCount} bytes and gains {@code newPrefix}, and the results must ascend. The file ends once its keys and
      * values have {@code maxBytes} or more. From 1/64 of that, it also ends where the first {@link #TABLE_PREFIX_BYTES}
-     * of the new keys change.
+     * of the new keys change. The export fails if {@code isValidKey}, which may run on any thread, rejects a new key.
      */
     void exportTable(
             List<KeyRange> ranges,
             int strippedByteCount,
             byte[] newPrefix,
             long maxBytes,
+            Predicate<byte[]> isValidKey,
             Consumer<TableExport> onExport);
+
+    default void exportTable(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            Consumer<TableExport> onExport) {
+        exportTable(ranges, strippedByteCount, newPrefix, maxBytes, key -> true, onExport);
+    }
 
     /** The callbacks of pending calls never run, and their files are deleted. */
     @Override

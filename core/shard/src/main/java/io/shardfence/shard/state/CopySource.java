@@ -1,6 +1,7 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.KeyRange;
@@ -116,7 +117,7 @@ public final class CopySource {
 
     /**
      * Builds the batch that follows {@code from}, one at a time. The callback may run within the call. Its batch is
-     * null if the export failed.
+     * null if the export failed or the replica is damaged.
      */
     public void buildBatch(CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onBatch) {
         Consumer<CopyBatch.@Nullable Builder> onBuilt = batch -> {
@@ -200,18 +201,31 @@ public final class CopySource {
         };
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, Math.min(extents.size(), maxExtentCount)));
         buildCleanup = snapshot::close;
+        Runnable onWrongPosition = () -> {
+            onBuilt.accept(null);
+            state.reportDamage("a copy has read a row whose stored position is not that of its key");
+        };
         if (to.getUsesTables()) {
-            snapshot.exportTable(from.getScanCursor(), getRecipientKeyPrefix(), maxBytes, export -> {
-                byte[] nextKey = export.nextKey();
-                CopyBatch.Builder batch = createBatch.apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
-                onBuilt.accept(export.failed() ? null : addTable(batch, from, export));
-            });
-        } else {
-            snapshot.readPage(
+            snapshot.exportTable(
                     from.getScanCursor(),
-                    Integer.MAX_VALUE,
+                    getRecipientKeyPrefix(),
                     maxBytes,
-                    page -> onBuilt.accept(createBatch.apply(page.next()).addAllRows(page.rows())));
+                    export -> {
+                        byte[] nextKey = export.nextKey();
+                        CopyBatch.Builder batch =
+                                createBatch.apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
+                        onBuilt.accept(export.failed() ? null : addTable(batch, from, export));
+                    },
+                    onWrongPosition);
+        } else {
+            snapshot.readRawPage(from.getScanCursor(), maxBytes, stored -> {
+                if (stored.keys().stream().anyMatch(StoreKeys::hasWrongPosition)) {
+                    onWrongPosition.run();
+                } else {
+                    RowPage page = RowPage.decode(stored, UnsafeByteOperations::unsafeWrap);
+                    onBuilt.accept(createBatch.apply(page.next()).addAllRows(page.rows()));
+                }
+            });
         }
     }
 

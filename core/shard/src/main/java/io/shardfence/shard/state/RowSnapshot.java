@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The rows of some ascending extents at one instant. Callbacks never run after {@link #close}. */
 public final class RowSnapshot implements AutoCloseable {
@@ -42,6 +43,11 @@ public final class RowSnapshot implements AutoCloseable {
                 page -> onPage.accept(RowPage.decode(page, UnsafeByteOperations::unsafeWrap)));
     }
 
+    /** As {@link #readPage}, with the store's keys. */
+    void readRawPage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
+        snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onPage);
+    }
+
     /** Reads a page of a long scan under the pacer, with the values as their users wrote them. */
     public void readDecodedPage(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage) {
         readStorePage(from, maxBytes, page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
@@ -63,9 +69,25 @@ public final class RowSnapshot implements AutoCloseable {
                         RowPage.decode(page, format::decodeValue).rows()));
     }
 
-    /** Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. */
-    void exportTable(RowCursor from, byte[] keyPrefix, long maxBytes, Consumer<TableExport> onExport) {
-        snapshot.exportTable(listRanges(from), StoreKeys.ID_PREFIX_BYTES, keyPrefix, maxBytes, onExport);
+    /**
+     * Writes a table file whose keys begin with {@code keyPrefix} instead of their table and storage id. If a row has a wrong
+     * position, {@code onWrongPosition} runs instead of {@code onExport}.
+     */
+    void exportTable(
+            RowCursor from, byte[] keyPrefix, long maxBytes, Consumer<TableExport> onExport, Runnable onWrongPosition) {
+        // The store completes the export after its last call of the predicate.
+        boolean[] foundWrongPosition = {false};
+        Predicate<byte[]> isValidKey = key -> {
+            foundWrongPosition[0] |= StoreKeys.hasWrongPosition(key, keyPrefix.length);
+            return !foundWrongPosition[0];
+        };
+        snapshot.exportTable(listRanges(from), StoreKeys.ID_PREFIX_BYTES, keyPrefix, maxBytes, isValidKey, export -> {
+            if (foundWrongPosition[0]) {
+                onWrongPosition.run();
+            } else {
+                onExport.accept(export);
+            }
+        });
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.protocol.Positions;
+import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
@@ -61,22 +61,26 @@ public final class ScrubScan implements AutoCloseable {
 
     /** {@code onRead} gets the stored rows. It never runs within the call, nor after {@link #close}. */
     public void readPage(Consumer<List<Row>> onRead) {
-        rows.readPage(Objects.requireNonNull(cursor), Integer.MAX_VALUE, step.getPageBytes(), page -> {
-            List<Row> pageRows = step.hasEnd()
-                    ? page.rows().stream()
-                            .takeWhile(row -> !reachesEnd(createCursor(row)))
+        rows.readRawPage(Objects.requireNonNull(cursor), step.getPageBytes(), stored -> {
+            RowPage page = RowPage.decode(stored, UnsafeByteOperations::unsafeWrap);
+            List<byte[]> keys = step.hasEnd()
+                    ? stored.keys().stream()
+                            .takeWhile(key -> !reachesEnd(StoreKeys.decodeCursor(key)))
                             .toList()
-                    : page.rows();
+                    : stored.keys();
+            List<Row> pageRows = page.rows().subList(0, keys.size());
             long byteCount = 0;
             for (Row row : pageRows) {
                 byteCount += ChunkSamples.getRowBytes(
                         row.getKey().size(), row.getValue().size());
             }
             digest.setByteCount(digest.getByteCount() + byteCount)
+                    .setWrongPositionCount(digest.getWrongPositionCount()
+                            + keys.stream().filter(StoreKeys::hasWrongPosition).count())
                     .setHash(digest.getHash()
                             + BatchChecksum.computeChecksum(
                                     CopyBatch.newBuilder().addAllRows(pageRows)));
-            cursor = reachesEnd(page.next()) ? null : findNextCursor(page);
+            cursor = reachesEnd(page.next()) ? null : findNextCursor(page.next(), stored.keys());
             pageCount++;
             onRead.accept(pageRows);
         });
@@ -87,21 +91,12 @@ public final class ScrubScan implements AutoCloseable {
         return step.hasEnd() && (next == null || CURSOR_ORDER.compare(next, step.getEnd()) >= 0);
     }
 
-    private static RowCursor createCursor(Row row) {
-        return RowCursor.newBuilder()
-                .setPosition(Positions.hashKey(row.getKey()))
-                .setKey(row.getKey())
-                .build();
-    }
-
     /** The cursor is stored and reported, so it has a user's key only within a tag, whose rows share a position. */
-    private static @Nullable RowCursor findNextCursor(RowPage page) {
-        RowCursor next = page.next();
+    private static @Nullable RowCursor findNextCursor(@Nullable RowCursor next, List<byte[]> pageKeys) {
         if (next == null) {
             return null;
         }
-        Row last = page.rows().get(page.rows().size() - 1);
-        return Positions.hashKey(last.getKey()) == next.getPosition()
+        return StoreKeys.decodeCursor(pageKeys.get(pageKeys.size() - 1)).getPosition() == next.getPosition()
                 ? next
                 : next.toBuilder().clearKey().build();
     }

@@ -49,6 +49,7 @@ public final class ShardState {
     private ChunkSpace space;
     private RowFormat rowFormat;
     private ScrubProgress scrub;
+    private Consumer<String> damageListener = cause -> {};
     private boolean checkpointChanged;
     private long savedEvictionBound;
 
@@ -110,6 +111,11 @@ public final class ShardState {
             failedIngestionKeys.forEach(store::delete);
             failedIngestionKeys.clear();
         }
+    }
+
+    /** {@code listener} gets the cause when a read shows that this replica's rows are wrong under a valid checksum. */
+    public void setDamageListener(Consumer<String> listener) {
+        damageListener = listener;
     }
 
     public int getShard() {
@@ -282,6 +288,10 @@ public final class ShardState {
         }
         failedIngestionKeys.add(StoreKeys.encodeFailedIngestion(gap.getIndex()));
         markCheckpointChanged();
+    }
+
+    void reportDamage(String cause) {
+        damageListener.accept(cause);
     }
 
     void addByteCount(long byteChange) {

@@ -3,10 +3,12 @@ package io.shardfence.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreReader;
 import io.shardfence.protocol.wire.RowCursor;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
@@ -88,6 +90,18 @@ final class StoreKeys {
 
     static ByteString decodeKey(byte[] rowKey) {
         return UnsafeByteOperations.unsafeWrap(rowKey, ROW_PREFIX_BYTES, getKeyLength(rowKey));
+    }
+
+    static boolean hasWrongPosition(byte[] rowKey) {
+        return hasWrongPosition(rowKey, ID_PREFIX_BYTES);
+    }
+
+    /** Returns whether the position at {@code offset} is not that of the user's key after it, so that no lookup finds the row. */
+    static boolean hasWrongPosition(byte[] rowKey, int offset) {
+        int keyOffset = offset + Long.BYTES;
+        return rowKey.length < keyOffset
+                || ByteBuffer.wrap(rowKey).getLong(offset)
+                        != Positions.hashKey(Arrays.copyOfRange(rowKey, keyOffset, rowKey.length));
     }
 
     static int getKeyLength(byte[] rowKey) {

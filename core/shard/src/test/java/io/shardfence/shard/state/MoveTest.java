@@ -20,6 +20,8 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ResultCode;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +155,18 @@ class MoveTest {
 
         assertThat(first.getTo().getPassChangeCount()).isEqualTo(10);
         assertThat(recipient.readRow(key)).isEqualTo("second");
+    }
+
+    /** The key's right position may have a newer value, which the row would overwrite on the recipient. */
+    @Test
+    void rowAtAWrongPositionIsDamageAndIsNotCopied() {
+        List<String> causes = new ArrayList<>();
+        donor.state.setDamageListener(causes::add);
+        donor.state.store.put(StoreKeys.encodeKey(StoreKeys.ROW, 0, 1, ByteString.copyFromUtf8("key")), new byte[1]);
+        directBoth(1, MOVE_PHASE_COPY);
+
+        assertThat(donor.buildBatch(1, CopyCursor.getDefaultInstance(), 1)).isNull();
+        assertThat(causes).singleElement().asString().contains("position");
     }
 
     @Test

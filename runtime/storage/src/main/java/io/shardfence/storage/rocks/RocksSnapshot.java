@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -101,6 +102,7 @@ final class RocksSnapshot implements StoreSnapshot {
             int strippedByteCount,
             byte[] newPrefix,
             long maxBytes,
+            Predicate<byte[]> isValidKey,
             Consumer<TableExport> onExport) {
         List<KeyRange> checkedRanges = checkRanges(ranges);
 
@@ -109,7 +111,7 @@ final class RocksSnapshot implements StoreSnapshot {
         context.threads()
                 .exporters
                 .submit(() -> runCall(() -> {
-                    Export export = writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes);
+                    Export export = writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes, isValidKey);
                     context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
                 }));
     }
@@ -122,14 +124,20 @@ final class RocksSnapshot implements StoreSnapshot {
         }
     }
 
-    private Export writeTable(List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes)
+    private Export writeTable(
+            List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes, Predicate<byte[]> isValidKey)
             throws RocksDBException {
         try (TableWriter writer = new TableWriter(context.database().exportOptions, maxBytes, context.tableFiles())) {
-            TableExport result = writer.finish(visitRows(
+            boolean[] isValid = {true};
+            byte[] nextKey = visitRows(
                     ranges,
                     () -> new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES),
-                    (key, cursor) -> !closed
-                            && writer.addRow(StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix), cursor)));
+                    (key, cursor) -> {
+                        byte[] newKey = StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix);
+                        isValid[0] = isValidKey.test(newKey);
+                        return isValid[0] && !closed && writer.addRow(newKey, cursor);
+                    });
+            TableExport result = isValid[0] ? writer.finish(nextKey) : TableExport.FAILED;
             return new Export(result, result.table() == null ? null : FileChannel.open(writer.file.getPath()));
         } catch (IOException | UncheckedIOException e) {
             LoggerFactory.getLogger(RocksStateStore.class).warn("cannot write an export to memory: {}", e.getMessage());
