@@ -15,8 +15,6 @@ public final class Main {
         // picocli would load the date and SQL classes for converters that no command uses.
         System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
         System.setProperty("picocli.disable.closures", "true");
-        // Only the cluster's CA is ever trusted, but HttpsURLConnection would parse all of the JDK's root certificates.
-        System.setProperty("javax.net.ssl.trustStore", "NONE");
         Preloader.start(List.of(arguments));
         System.exit(runCommand(List.of(arguments), openWriter(FileDescriptor.out), openWriter(FileDescriptor.err)));
     }

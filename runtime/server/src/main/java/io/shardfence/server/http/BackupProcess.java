@@ -63,6 +63,10 @@ record BackupProcess(List<String> arguments) {
                 "-cp",
                 System.getProperty("java.class.path"),
                 "io.shardfence.cli.Main"));
+        // The child reaches S3 with the node's trust store.
+        System.getProperties().stringPropertyNames().stream()
+                .filter(name -> name.startsWith("javax.net.ssl."))
+                .forEach(name -> command.add(1, "-D" + name + "=" + System.getProperty(name)));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().putAll(Map.of("SHARDFENCE_CLUSTER", clusterFile.toString(), "LC_ALL", "C.UTF-8"));
