@@ -85,7 +85,9 @@ public final class BackupCommand extends ClusterCommand {
         }
         try (SignalGuard unused = new SignalGuard()) {
             if (output != null) {
-                downloadSnapshots(admin, output);
+                try (Backup backup = Backup.prepareDirectory(output)) {
+                    downloadSnapshots(admin, backup, output);
+                }
             } else {
                 addToRepository(admin);
             }
@@ -107,8 +109,8 @@ public final class BackupCommand extends ClusterCommand {
         }
     }
 
-    private void downloadSnapshots(AdminClient admin, Path directory) throws IOException, InterruptedException {
-        Backup backup = Backup.prepareDirectory(directory);
+    private void downloadSnapshots(AdminClient admin, Backup backup, Path directory)
+            throws IOException, InterruptedException {
         List<ShardfenceClient> clients = Stream.generate(() -> ShardfenceClient.connect(getClusterFile(), getTimeout()))
                 .limit(getClientCount())
                 .toList();

@@ -162,8 +162,8 @@ class BackupRestoreTest {
     /** SIGTERM interrupts the command's thread. */
     @Test
     void interruptedDownloadLeavesNoFile() throws Exception {
-        Backup backup = Backup.prepareDirectory(directory);
-        try (ShardfenceClient client = TestRows.connectClient(SOURCE);
+        try (Backup backup = Backup.prepareDirectory(directory);
+                ShardfenceClient client = TestRows.connectClient(SOURCE);
                 BackupCut cut = new BackupCut(client, "download", List.of())) {
             SOURCE.runJson(0, "stop");
             StatusReply status = SOURCE.getAdmin().getBriefStatus();
@@ -175,16 +175,28 @@ class BackupRestoreTest {
             signalServers("STOP");
             try {
                 thread.start();
-                waitUntil("the snapshots begin", () -> directory.toFile().list().length > 0);
+                waitUntil("the snapshots begin", () -> directory.toFile().list().length > 1);
 
                 thread.interrupt();
 
                 assertThatThrownBy(download::get).hasCauseInstanceOf(InterruptedException.class);
-                assertThat(directory).isEmptyDirectory();
             } finally {
                 signalServers("CONT");
             }
         }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void outputDirectoryHasOneWriter() throws Exception {
+        Path output = directory.resolve("snapshots");
+        try (Backup unused = Backup.prepareDirectory(output)) {
+            assertThat(startProcess("shardfence backup --output \"$0\"", output).waitFor())
+                    .isEqualTo(2);
+            assertThat(directory.resolve("output.log")).content().contains("another backup is writing");
+        }
+        SOURCE.runJson(0, "backup", "--output", output.toString());
+        assertThat(output.toFile().list()).allMatch(name -> name.endsWith(".snapshot"));
     }
 
     @Test

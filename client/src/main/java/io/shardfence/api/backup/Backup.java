@@ -5,6 +5,7 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.routing.SnapshotSink;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,29 +14,40 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Downloads every shard's cut into one directory. */
-public final class Backup {
+public final class Backup implements Closeable {
     /** A small shard's time is round trips and handshakes, which only concurrency hides. */
     private static final int MAX_STREAM_COUNT = 64;
     /** Covers a stream's full window of pages with the largest rows. */
     private static final long HEAP_BYTES_PER_STREAM = 24 << 20;
 
     private final Path directory;
+    private final DirectoryLock lock;
 
-    private Backup(Path directory) {
+    private Backup(Path directory, DirectoryLock lock) {
         this.directory = directory;
+        this.lock = lock;
     }
 
-    /** Creates {@code directory} if needed, and refuses one that holds snapshots, which may be the only good backup. */
+    /**
+     * Creates {@code directory} if needed, and locks it until {@link #close}. Refuses one that another backup has locked,
+     * or that holds snapshots, which may be the only good backup.
+     */
     public static Backup prepareDirectory(Path directory) throws IOException {
         if (Files.exists(directory) && !Files.isDirectory(directory)) {
             throw new IllegalArgumentException(directory + " is not a directory");
         }
         DurableFiles.createDirectories(directory.toAbsolutePath());
-        if (!BackupSet.listSnapshotFiles(directory).isEmpty()) {
-            throw new IllegalArgumentException(
-                    directory + " already holds snapshots; choose another directory, or delete them first");
+        DirectoryLock lock = DirectoryLock.lockDirectory(directory);
+        try {
+            if (!BackupSet.listSnapshotFiles(directory).isEmpty()) {
+                throw new IllegalArgumentException(
+                        directory + " already holds snapshots; choose another directory, or delete them first");
+            }
+            return new Backup(directory, lock);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
         }
-        return new Backup(directory);
     }
 
     /**
@@ -56,6 +68,8 @@ public final class Backup {
                 ShardfenceClient client = clients.get(shard.getShard() % clients.size());
                 Path path = directory.resolve("shard-" + shard.getShard() + SnapshotFormat.FILE_SUFFIX);
                 SnapshotSink.Header header = BackupCut.createHeader(shard, status, stopId);
+                // An interrupt can fail the download after its rename.
+                writtenFiles.add(path);
                 SnapshotDownload.downloadIntoExistingDirectory(
                         (sink, attempt) -> client.streamCut(
                                 shard.getNodes((attempt - 1) % shard.getNodesCount()),
@@ -65,7 +79,7 @@ public final class Backup {
                         shard.getNodesCount(),
                         path);
                 cut.releaseShard(shard.getShard());
-                return writtenFiles.add(path);
+                return path;
             });
             return BackupSet.verifyDirectory(directory);
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -74,5 +88,10 @@ public final class Backup {
             }
             throw e;
         }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
     }
 }
