@@ -252,6 +252,34 @@ class RepositoryBackupTest {
         assertThat(exportRows()).isEqualTo(rows);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committedBackupThatCannotBePublishedIsFreedWithItsBase(boolean corruptRecord) throws Exception {
+        runOnRepository(0, "backup");
+        changeRows(IntStream.range(0, 100));
+        Path savedRecord = directory.resolve("pending");
+        String id = runBackup(cutId -> Files.copy(repository.resolve("pending").resolve(cutId), savedRecord))
+                .getBackupId();
+        // The state after a kill between the commit decision and the manifest.
+        Files.delete(repository.resolve("backups").resolve(id));
+        byte[] record = Files.readAllBytes(savedRecord);
+        Files.write(repository.resolve("pending").resolve(id), corruptRecord ? flipBit(record) : record);
+        if (!corruptRecord) {
+            try (Stream<Path> paths = Files.walk(repository.resolve("data").resolve(id))) {
+                Files.delete(paths.filter(path -> path.getFileName().toString().startsWith("rows-"))
+                        .findFirst()
+                        .orElseThrow());
+            }
+        }
+
+        String fullId = runOnRepository(0, "backup", "--full").get("backup").asText();
+        runOnRepository(0, "backup", "prune", "--keep", "1");
+
+        assertThat(repository.resolve("pending")).isEmptyDirectory();
+        assertThat(repository.resolve("data").toFile().list()).containsExactly(fullId);
+        assertThat(exportRows()).isEqualTo(rows);
+    }
+
     @Test
     void anotherProcessResumesTheCutOnFollowersWhileAPruneRuns() throws Exception {
         runOnRepository(0, "backup");

@@ -3,8 +3,8 @@ package io.shardfence.shard;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.BackupReply;
-import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.protocol.wire.UploadCut;
@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.WorkProgress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A server's access to backup repositories, and the slices of a restore that it loads. */
@@ -22,7 +23,7 @@ final class BackupWork {
     private static final int MAX_LOAD_COUNT = 2 * Limits.MAX_SHARD_COUNT;
 
     private final Scheduler scheduler;
-    private final Map<LoadSlice, Load> loads = new LinkedHashMap<>();
+    private final Map<BackupQuery, Load> loads = new LinkedHashMap<>();
     private @Nullable BackupWorkers workers;
 
     private static final class Load {
@@ -45,25 +46,28 @@ final class BackupWork {
                 : createReply(cut.pollUpload(workers, request));
     }
 
-    /** Starts the load unless it has started. A failure is reported once, and the next call tries again. */
-    ShardQueryReply.Builder pollLoad(String backupId, LoadSlice slice) {
-        if (!loads.containsKey(slice)) {
+    /** Starts the load or the probe unless it has started. A failure is reported once, and the next call tries again. */
+    ShardQueryReply.Builder pollLoad(BackupQuery query) {
+        if (!loads.containsKey(query)) {
             if (workers == null || loads.size() == MAX_LOAD_COUNT) {
                 return QueryHandler.createReply(ResultCode.RESULT_CODE_INVALID);
             }
             Load started = new Load();
-            started.work = workers.startLoad(backupId, slice, update -> started.progress = update);
-            loads.put(slice, started);
+            Consumer<WorkProgress> listener = update -> started.progress = update;
+            started.work = query.hasProbe()
+                    ? workers.startProbe(query.getProbe(), listener)
+                    : workers.startLoad(query.getBackupId(), query.getLoad(), listener);
+            loads.put(query, started);
         }
-        Load load = Objects.requireNonNull(loads.get(slice));
+        Load load = Objects.requireNonNull(loads.get(query));
         load.idleTimer.cancel();
         if (load.progress.getFailure().isEmpty()) {
             load.idleTimer = scheduler.schedule(IDLE_TIMEOUT_MS, () -> {
                 load.work.cancel();
-                loads.remove(slice);
+                loads.remove(query);
             });
         } else {
-            loads.remove(slice);
+            loads.remove(query);
         }
         return createReply(load.progress);
     }

@@ -266,15 +266,8 @@ public final class ServerNode implements Endpoint {
 
     private void onQuery(int peer, ShardQuery query) {
         ShardReplica shard = shards.find(query.getShard());
-        if (query.getBackup().hasLoad()) {
-            QueryHandler.sendReply(
-                    server,
-                    peer,
-                    query,
-                    server.backupWork()
-                            .pollLoad(
-                                    query.getBackup().getBackupId(),
-                                    query.getBackup().getLoad()));
+        if (query.getBackup().hasLoad() || query.getBackup().hasProbe()) {
+            QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
         } else if (shard != null) {
             shard.onQuery(peer, query);
         } else {

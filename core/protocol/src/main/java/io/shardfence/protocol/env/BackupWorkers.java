@@ -1,6 +1,7 @@
 package io.shardfence.protocol.env;
 
 import io.shardfence.protocol.wire.LoadSlice;
+import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
@@ -21,6 +22,8 @@ public interface BackupWorkers {
             String backupId, RepositoryAccess repository, CutSource source, Consumer<WorkProgress> listener);
 
     Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener);
+
+    Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener);
 
     /** {@code deleteVersions} are those that {@code reader} can read besides the rows. */
     record CutSource(ShardCut cut, boolean incremental, List<Integer> deleteVersions, CutReader reader) {}

@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PendingBackup;
+import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.StatusReply;
@@ -25,18 +26,21 @@ import io.shardfence.protocol.wire.WorkProgress;
 import io.shardfence.routing.ClusterCut;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Adds a backup to a repository. The servers upload; this process only drives them, and another can take over from it. */
 public final class RepositoryBackup {
     /** Bounds the cost of reading a backup, and how long a pruned backup's files stay. */
     private static final int MAX_LAYER_COUNT = 32;
-    /** A repository that hangs, such as a dead NFS server, gives no error. */
+    /** Ends an upload that hangs without an error. */
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(10);
@@ -49,6 +53,8 @@ public final class RepositoryBackup {
     private final Catalog catalog;
     private final Duration timeout;
     private final Consumer<String> notices;
+    /** Tried last for an upload. */
+    private Set<Integer> nodesWithoutAccess = Set.of();
 
     /** Takes a cut that is one instant, under a hold. */
     public interface CutTaker {
@@ -88,8 +94,9 @@ public final class RepositoryBackup {
         } else if (Restores.isUnfinished(status.getRestore())) {
             throw Failures.createRejected(Restores.UNFINISHED_REASON);
         }
-        for (PendingBackup pending : catalog.listPending()) {
-            resumeBackup(pending);
+        probeServers();
+        for (String id : catalog.listPendingIds()) {
+            resumeOrDiscardBackup(id);
         }
         for (int cutCount = 1; ; cutCount++) {
             try {
@@ -101,6 +108,19 @@ public final class RepositoryBackup {
                 notices.accept("taking a new cut, because " + e.getMessage());
             }
         }
+    }
+
+    private void probeServers() throws IOException, InterruptedException {
+        ProbeRepository probe = ProbeRepository.newBuilder()
+                .setRepository(repository.getAccess())
+                .setFirstBackup(catalog.listBackupIds().isEmpty())
+                .setNonce(ThreadLocalRandom.current().nextLong())
+                .build();
+        if (probe.getFirstBackup()) {
+            notices.accept(
+                    "taking the first backup in " + repository.getAccess().getLocation());
+        }
+        nodesWithoutAccess = ServerProbes.probeServers(client, admin.getTopology(), probe, timeout, notices);
     }
 
     private BackupManifest takeBackup(boolean full, CutTaker taker) throws IOException, InterruptedException {
@@ -178,6 +198,25 @@ public final class RepositoryBackup {
         return Optional.empty();
     }
 
+    private void resumeOrDiscardBackup(String id) throws IOException, InterruptedException {
+        try {
+            Optional<PendingBackup> pending = catalog.findPending(id);
+            if (pending.isPresent()) {
+                resumeBackup(pending.get());
+            }
+        } catch (AdminException | LostCutException e) {
+            notices.accept("discarding the unfinished backup " + id + ": " + e.getMessage());
+            // After a commit decision, only a prune may delete its files.
+            if (abandonBackup(id) == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
+                if (catalog.isAwaitingManifest(id)) {
+                    notices.accept("keeping backup " + id + " after all, which the next backup will complete");
+                } else {
+                    catalog.deletePending(id);
+                }
+            }
+        }
+    }
+
     private void resumeBackup(PendingBackup pending) throws IOException, InterruptedException {
         String id = pending.getManifest().getBackupId();
         try (BackupCut cut = new BackupCut(client, id, pending.getCutsList())) {
@@ -186,21 +225,19 @@ public final class RepositoryBackup {
             }
             notices.accept("resuming the unfinished backup " + id);
             finishBackup(pending, cut);
-        } catch (AdminException | LostCutException e) {
-            notices.accept("discarding the unfinished backup " + id + ": " + e.getMessage());
-            abandonBackup(id);
         }
     }
 
     private BackupManifest finishBackup(PendingBackup pending, BackupCut cut) throws IOException, InterruptedException {
         String id = pending.getManifest().getBackupId();
         uploadParts(pending, cut);
+        BackupManifest manifest = catalog.createManifest(pending);
         Outcome commit = BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_COMMIT, 0);
         if (commit.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
             throw Failures.createRetryable("another `shardfence backup` has discarded backup " + id);
         }
         Failures.requireOk(commit);
-        BackupManifest manifest = catalog.publishBackup(pending);
+        catalog.publishBackup(manifest);
         // A resumed backup may be that of a predecessor with the same cluster id, and must not reset this cluster's
         // backup age.
         if (BackupEvents.isBegun(admin, id)) {
@@ -238,7 +275,9 @@ public final class RepositoryBackup {
                             topology,
                             shard.getShard(),
                             cut.createQuery(shard).setUpload(upload).build(),
-                            shard.getNodesList(),
+                            shard.getNodesList().stream()
+                                    .sorted(Comparator.comparing(nodesWithoutAccess::contains))
+                                    .toList(),
                             timeout));
         }
         long previousByteCount = 0;
@@ -288,18 +327,17 @@ public final class RepositoryBackup {
         return byteCount;
     }
 
-    /** Deletes the backup's files only once the coordinator has decided that no process will publish them. */
-    private void abandonBackup(String id) {
+    /** Deletes the backup's files only once the coordinator has decided that no process will publish them. Returns the status of that decision. */
+    private OutcomeStatus abandonBackup(String id) {
         // The interrupt that ended the backup must not also end its cleanup.
         boolean interrupted = Thread.interrupted();
+        OutcomeStatus decision = OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
         try {
-            Outcome outcome = BackupEvents.recordEvent(
-                    admin.withTimeout(CLEANUP_TIMEOUT), id, BackupEvent.BACKUP_EVENT_ABANDON, 0);
-            if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
-                if (catalog.findManifest(id).isEmpty()) {
-                    catalog.deleteData(id);
-                }
-                catalog.deletePending(id);
+            decision = BackupEvents.recordEvent(
+                            admin.withTimeout(CLEANUP_TIMEOUT), id, BackupEvent.BACKUP_EVENT_ABANDON, 0)
+                    .getStatus();
+            if (decision == OutcomeStatus.OUTCOME_STATUS_OK) {
+                catalog.discardPending(id);
             }
         } catch (IOException | AdminException e) {
             notices.accept(
@@ -309,5 +347,6 @@ public final class RepositoryBackup {
                 Thread.currentThread().interrupt();
             }
         }
+        return decision;
     }
 }

@@ -14,6 +14,7 @@ import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,13 +44,10 @@ public final class ServerWorkers implements BackupWorkers {
     private final ClusterFile clusterFile;
     private final Executor logicExecutor;
 
-    @SuppressWarnings("ThreadPriorityCheck") // Compression must not delay the logic thread on a busy core.
-    private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT, task -> {
-        Thread thread = new Thread(task, "shardfence-backup");
-        thread.setDaemon(true);
-        thread.setPriority(Thread.MIN_PRIORITY);
-        return thread;
-    });
+    private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
+    /** A probe must not wait for the uploads of another backup. */
+    private final ExecutorService probeThreads =
+            Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
 
     private interface Work {
         WorkProgress.Builder run(Repository repository, Consumer<WorkProgress.Builder> reporter)
@@ -97,7 +96,19 @@ public final class ServerWorkers implements BackupWorkers {
         });
     }
 
+    @Override
+    public Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener) {
+        return startTask(probeThreads, listener, reporter -> runProbe(probe));
+    }
+
     private Scheduler.Cancellable startWork(RepositoryAccess access, Consumer<WorkProgress> listener, Work work) {
+        return startTask(threads, listener, reporter -> runWork(access, work, reporter));
+    }
+
+    private Scheduler.Cancellable startTask(
+            ExecutorService executor,
+            Consumer<WorkProgress> listener,
+            Function<Consumer<WorkProgress.Builder>, WorkProgress.Builder> task) {
         AtomicBoolean cancelled = new AtomicBoolean();
         Consumer<WorkProgress.Builder> reporter = progress -> logicExecutor.execute(() -> {
             if (!cancelled.get()) {
@@ -107,12 +118,40 @@ public final class ServerWorkers implements BackupWorkers {
                 listener.accept(progress.build());
             }
         });
-        Future<?> future = threads.submit(() -> reporter.accept(runWork(access, work, reporter)));
+        Future<?> future = executor.submit(() -> reporter.accept(task.apply(reporter)));
         return () -> {
             cancelled.set(true);
             // An interrupt closes the thread's file, which waits for the repository.
             var unused = CompletableFuture.runAsync(() -> future.cancel(true));
         };
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Compression must not delay the logic thread on a busy core.
+    private static Thread createThread(Runnable task) {
+        Thread thread = new Thread(task, "shardfence-backup");
+        thread.setDaemon(true);
+        thread.setPriority(Thread.MIN_PRIORITY);
+        return thread;
+    }
+
+    private static WorkProgress.Builder runProbe(ProbeRepository probe) {
+        try {
+            try (Repository unused = Repository.open(probe.getRepository())) {
+                return WorkProgress.newBuilder().setComplete(true);
+            } catch (AdminException e) {
+                return WorkProgress.newBuilder()
+                        .setFailure(e.getOutcome().getReason())
+                        .setRejected(probe.getFirstBackup() || Repository.hasAnyBackup(probe.getRepository()));
+            }
+        } catch (IOException | RuntimeException | LinkageError e) {
+            return createFailure(e);
+        }
+    }
+
+    private static WorkProgress.Builder createFailure(Throwable cause) {
+        return WorkProgress.newBuilder()
+                .setFailure(
+                        cause.getClass() == IOException.class ? String.valueOf(cause.getMessage()) : cause.toString());
     }
 
     private static WorkProgress.Builder runWork(
@@ -127,8 +166,7 @@ public final class ServerWorkers implements BackupWorkers {
                             + (opened ? "" : "; every server must see the same repository at that location"))
                     .setRejected(opened && e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED);
         } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
-            return WorkProgress.newBuilder()
-                    .setFailure(e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString());
+            return createFailure(e);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.wire.BackupLayer;
@@ -11,13 +12,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +33,9 @@ public final class Catalog {
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     private final Repository repository;
+
+    /** The ids in {@code data}, {@code pending} and {@code backups}, ascending. */
+    record Listing(List<String> dataIds, List<String> pendingIds, List<String> backupIds) {}
 
     public Catalog(Repository repository) {
         this.repository = repository;
@@ -99,33 +99,33 @@ public final class Catalog {
                 ThreadLocalRandom.current().nextInt());
     }
 
-    public List<PendingBackup> listPending() throws IOException {
-        List<PendingBackup> pending = new ArrayList<>();
-        for (String id : listIds(PENDING_DIRECTORY)) {
-            repository
-                    .findRecord(PENDING_DIRECTORY + "/" + id, PendingBackup.parser())
-                    .ifPresent(pending::add);
-        }
-        return pending;
+    public List<String> listPendingIds() throws IOException {
+        return listIds(PENDING_DIRECTORY);
+    }
+
+    public Optional<PendingBackup> findPending(String backupId) throws IOException {
+        return repository.findRecord(PENDING_DIRECTORY + "/" + checkId(backupId), PendingBackup.parser());
     }
 
     /** Protects the backup's layers from a prune, provided that the manifest of its base still exists afterwards. */
     public void writePending(PendingBackup pending) throws IOException {
-        repository.writeRecord(PENDING_DIRECTORY + "/" + pending.getManifest().getBackupId(), pending);
+        repository.writeAndReadBackRecord(
+                PENDING_DIRECTORY + "/" + pending.getManifest().getBackupId(), pending);
     }
 
-    /** Returns what {@code shard} has uploaded, once that is complete. */
+    /** Returns what {@code shard} has uploaded, once that is complete. An empty result proves nothing. */
     public Optional<PartSummary> findPart(String backupId, int shard) throws IOException {
-        return repository.findRecord(getSummaryFile(backupId, shard), PartSummary.parser());
+        return repository.findAvailableRecord(getSummaryFile(backupId, shard), PartSummary.parser());
     }
 
-    /** Makes the backup visible. Every shard must have uploaded its part. It can be repeated. */
-    public BackupManifest publishBackup(PendingBackup pending) throws IOException, InterruptedException {
+    /** Writes the backup's layer, and checks all the files that it needs. Every shard must have uploaded its part. */
+    public BackupManifest createManifest(PendingBackup pending) throws IOException, InterruptedException {
         String id = pending.getManifest().getBackupId();
         PartSummary[] parts = new PartSummary[pending.getCutsCount()];
         ParallelTasks.runTasks(
                 pending.getCutsList(),
-                cut -> parts[cut.getShard()] = findPart(id, cut.getShard())
+                cut -> parts[cut.getShard()] = repository
+                        .findRecord(getSummaryFile(id, cut.getShard()), PartSummary.parser())
                         .orElseThrow(() -> Repository.createDamage(getSummaryFile(id, cut.getShard()), "is missing"))
                         .toBuilder()
                         // The shard's own indexes may predate a split.
@@ -149,56 +149,80 @@ public final class Catalog {
         } else {
             manifest.setTotalByteCount(byteCount);
         }
-        FileCheck.checkLayers(repository, List.of(layer));
-        repository.writeRecord(MANIFEST_DIRECTORY + "/" + id, manifest.build());
+        FileCheck.checkLayers(repository, manifest.getLayersList());
         return manifest.build();
+    }
+
+    /** Makes the backup visible. It can be repeated. */
+    public void publishBackup(BackupManifest manifest) throws IOException, InterruptedException {
+        String id = manifest.getBackupId();
+        repository.writeAndReadBackRecord(MANIFEST_DIRECTORY + "/" + id, manifest);
+        if (!listPendingIds().contains(id)) {
+            // Another process has finished or discarded the backup, so a prune may have deleted its files.
+            try {
+                FileCheck.checkLayers(repository, manifest.getLayersList());
+            } catch (AdminException e) {
+                deleteManifest(id);
+                throw e;
+            }
+        }
+    }
+
+    /** Returns whether the pending backup lacks only its manifest. */
+    public boolean isAwaitingManifest(String backupId) throws IOException, InterruptedException {
+        try {
+            Optional<PendingBackup> pending = findPending(backupId);
+            if (pending.isEmpty()
+                    || pending.get().getCutsCount() == 0
+                    || findManifest(backupId).isPresent()) {
+                return false;
+            }
+            createManifest(pending.get());
+            return true;
+        } catch (AdminException e) {
+            return false;
+        }
     }
 
     public void deletePending(String backupId) throws IOException {
         repository.store.deleteFile(PENDING_DIRECTORY + "/" + checkId(backupId));
     }
 
-    public void deleteData(String backupId) throws IOException {
-        repository.store.deleteDirectory(getDataDirectory(backupId));
+    /** Deletes a pending backup that no process will publish, and those of its files that no other backup needs. */
+    public void discardPending(String backupId) throws IOException {
+        new Pruner(repository, this).deleteDataIfUnneeded(backupId);
+        deletePending(backupId);
     }
 
     /**
      * Deletes all but the newest {@code keepCount} backups, and the files that nothing needs. It deletes nothing if a backup
-     * to keep lacks a file. Returns the ids that it deleted.
+     * to keep lacks a file, or if that could delete the last intact backup. Returns the ids that it deleted.
      */
     public List<String> pruneBackups(int keepCount) throws IOException, InterruptedException {
-        List<String> ids = listBackupIds();
-        List<String> prunedIds = ids.subList(0, Math.max(0, ids.size() - keepCount));
-        FileCheck.checkLayers(repository, listLayers(ids.subList(prunedIds.size(), ids.size())));
-        for (String id : prunedIds) {
-            repository.store.deleteFile(MANIFEST_DIRECTORY + "/" + id);
-        }
-        // A backup is pending before it has data, and has a manifest before it ceases to be pending. Hence this order.
-        Set<String> unusedIds = new TreeSet<>(listIds(DATA_DIRECTORY));
-        for (PendingBackup pending : listPending()) {
-            unusedIds.remove(pending.getManifest().getBackupId());
-            pending.getManifest().getLayersList().forEach(layer -> unusedIds.remove(getBackupId(layer)));
-        }
-        listLayers(listBackupIds()).forEach(layer -> unusedIds.remove(getBackupId(layer)));
-        for (String id : unusedIds) {
-            deleteData(id);
-        }
-        return prunedIds;
+        return new Pruner(repository, this).pruneBackups(keepCount);
     }
 
-    /** Fails if another prune has deleted one of the backups, because its successor may be too new to be listed. */
-    private List<BlobReference> listLayers(List<String> backupIds) throws IOException {
-        Set<BlobReference> layers = new LinkedHashSet<>();
-        for (String id : backupIds) {
-            layers.addAll(readManifest(id).getLayersList());
-        }
-        return List.copyOf(layers);
+    void deleteManifest(String backupId) throws IOException {
+        repository.store.deleteFile(MANIFEST_DIRECTORY + "/" + checkId(backupId));
+    }
+
+    void deleteData(String backupId) throws IOException {
+        repository.store.deleteDirectory(getDataDirectory(backupId));
+    }
+
+    Listing listContents() throws IOException {
+        // A backup is pending before it has data, and has a manifest before it ceases to be pending. Hence this order.
+        List<List<String>> listings =
+                repository.store.listDirectories(List.of(DATA_DIRECTORY, PENDING_DIRECTORY, MANIFEST_DIRECTORY));
+        return new Listing(selectIds(listings.get(0)), selectIds(listings.get(1)), selectIds(listings.get(2)));
     }
 
     private List<String> listIds(String directory) throws IOException {
-        return repository.store.listChildren(directory).stream()
-                .filter(ID.asMatchPredicate())
-                .toList();
+        return selectIds(repository.store.listDirectories(List.of(directory)).get(0));
+    }
+
+    private static List<String> selectIds(List<String> names) {
+        return names.stream().filter(ID.asMatchPredicate()).toList();
     }
 
     private static String checkId(String backupId) {

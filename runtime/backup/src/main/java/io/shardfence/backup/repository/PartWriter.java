@@ -67,7 +67,9 @@ public final class PartWriter {
 
     /** {@code onPage} receives the rows that are in the repository, and the bytes that this writer has scanned. */
     public void writePart(Consumer<WorkProgress.Builder> onPage) throws IOException, InterruptedException {
-        repository.findRecord(getProgressFile(), BackupPart.parser()).ifPresentOrElse(part::mergeFrom, this::addRuns);
+        repository
+                .findAvailableRecord(getProgressFile(), BackupPart.parser())
+                .ifPresentOrElse(part::mergeFrom, this::addRuns);
         try {
             writeRuns(onPage);
             awaitFiles(0);

@@ -12,22 +12,24 @@ import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.RepositoryHeader;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the messages in a backup repository. Damage is an {@link AdminException} that names the file. */
 public final class Repository implements AutoCloseable {
-    private static final String HEADER_FILE = "repository";
+    static final String HEADER_FILE = "repository";
+
     private static final int MAX_RECORD_BYTES = 1 << 30;
     private static final BlobCodec HEADER_CODEC = new BlobCodec(ByteString.EMPTY);
 
-    final ObjectStore store;
+    final CheckedStore store;
     private final RepositoryAccess access;
     private final RepositoryHeader header;
     private final BlobCodec codec;
 
-    private Repository(ObjectStore store, RepositoryAccess access, RepositoryHeader header) {
+    private Repository(CheckedStore store, RepositoryAccess access, RepositoryHeader header) {
         this.store = store;
         this.access = access;
         this.header = header;
@@ -41,7 +43,18 @@ public final class Repository implements AutoCloseable {
 
     /** As {@link #open}, but creates a missing repository for {@code clusterId}, unless that is null. */
     public static Repository openOrCreate(RepositoryAccess access, @Nullable String clusterId) throws IOException {
-        ObjectStore store = ObjectStore.open(access);
+        return openOrCreate(ObjectStore.open(access), access, clusterId);
+    }
+
+    /** Returns whether the location has any backup, of whichever repository. */
+    public static boolean hasAnyBackup(RepositoryAccess access) throws IOException {
+        try (ObjectStore store = ObjectStore.open(access)) {
+            return hasAnyBackup(store);
+        }
+    }
+
+    static Repository openOrCreate(ObjectStore store, RepositoryAccess access, @Nullable String clusterId)
+            throws IOException {
         try {
             if (clusterId != null) {
                 createIfAbsent(store, access, clusterId);
@@ -52,8 +65,9 @@ public final class Repository implements AutoCloseable {
                         + HEADER_FILE + "' is missing");
             }
             RepositoryHeader header =
-                    Protos.parse(RepositoryHeader.parser(), HEADER_CODEC.decodeBlob(blob, HEADER_FILE, 0));
-            return new Repository(store, checkAccess(access, header), header);
+                    Protos.parse(RepositoryHeader.parser(), HEADER_CODEC.decodeBlob(blob.clone(), HEADER_FILE, 0));
+            return new Repository(
+                    new CheckedStore(store, access.getLocation(), blob), checkAccess(access, header), header);
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;
@@ -86,9 +100,21 @@ public final class Repository implements AutoCloseable {
         return reference;
     }
 
+    /** As {@link #writeRecord}, for a file whose existence no later step checks. */
+    void writeAndReadBackRecord(String file, MessageLite message) throws IOException {
+        FileBuffer buffer = new FileBuffer(file, codec);
+        buffer.appendBlob(message);
+        store.writeAndReadBack(file, buffer.getContents());
+    }
+
+    /** An empty result proves that the repository has no such file. */
     <T> Optional<T> findRecord(String file, Parser<T> parser) throws IOException {
-        return Optional.ofNullable(store.readRange(file, 0, MAX_RECORD_BYTES))
-                .map(blob -> Protos.parse(parser, codec.decodeBlob(blob, file, 0)));
+        return decodeRecord(store.readRange(file, 0, MAX_RECORD_BYTES), file, parser);
+    }
+
+    /** An empty result proves nothing. For a record whose absence only causes work to be repeated. */
+    <T> Optional<T> findAvailableRecord(String file, Parser<T> parser) throws IOException {
+        return decodeRecord(store.readIfAvailable(file, MAX_RECORD_BYTES), file, parser);
     }
 
     FileBuffer createFileBuffer(String file) {
@@ -114,19 +140,27 @@ public final class Repository implements AutoCloseable {
         return Protos.parseAliased(parser, UnsafeByteOperations.unsafeWrap(message));
     }
 
+    private <T> Optional<T> decodeRecord(byte @Nullable [] blob, String file, Parser<T> parser) {
+        return Optional.ofNullable(blob).map(bytes -> Protos.parse(parser, codec.decodeBlob(bytes, file, 0)));
+    }
+
+    private static boolean hasAnyBackup(ObjectStore store) throws IOException {
+        List<String> names = store.listChildren(Catalog.MANIFEST_DIRECTORY);
+        return names != null && !names.isEmpty();
+    }
+
     private static void createIfAbsent(ObjectStore store, RepositoryAccess access, String clusterId)
             throws IOException {
         store.createRoot();
         // A new header would hide that the old one was lost.
-        if (store.readRange(HEADER_FILE, 0, 1) == null
-                && store.listChildren(Catalog.MANIFEST_DIRECTORY).isEmpty()) {
+        if (store.readRange(HEADER_FILE, 0, 1) == null && !hasAnyBackup(store)) {
             String id = UUID.randomUUID().toString();
             RepositoryHeader header = RepositoryHeader.newBuilder()
                     .setRepositoryId(id)
                     .setClusterId(clusterId)
                     .setKeyCheck(computeKeyCheck(bindAccess(access, id)))
                     .build();
-            store.writeFile(HEADER_FILE, HEADER_CODEC.encodeBlob(header.toByteArray(), HEADER_FILE, 0));
+            store.createFileIfAbsent(HEADER_FILE, HEADER_CODEC.encodeBlob(header.toByteArray(), HEADER_FILE, 0));
         }
     }
 

@@ -3,6 +3,7 @@ package io.shardfence.backup.store;
 import com.google.protobuf.ByteString;
 import io.shardfence.config.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -14,8 +15,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -31,22 +34,45 @@ final class DirectoryStore implements ObjectStore {
 
     private final Path root;
 
+    private interface Committer {
+        void commitFile(Path temporaryPath, Path path) throws IOException;
+    }
+
     DirectoryStore(Path root) {
         this.root = root;
     }
 
     @Override
     public void createRoot() throws IOException {
-        if (!Files.exists(root)) {
+        if (Files.notExists(root)) {
             DurableFiles.createDirectories(root);
             Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
-        } else if (!Files.isDirectory(root)) {
+        } else if (!Files.readAttributes(root, BasicFileAttributes.class).isDirectory()) {
             throw new IllegalArgumentException(root + " is not a directory");
         }
     }
 
     @Override
     public void writeFile(String name, ByteString contents) throws IOException {
+        writeAndCommit(
+                name,
+                contents,
+                (temporaryPath, path) -> Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void createFileIfAbsent(String name, ByteString contents) throws IOException {
+        writeAndCommit(name, contents, (temporaryPath, path) -> {
+            try {
+                Files.createLink(path, temporaryPath);
+            } catch (FileAlreadyExistsException e) {
+                // The other writer's file stays.
+            }
+            Files.delete(temporaryPath);
+        });
+    }
+
+    private void writeAndCommit(String name, ByteString contents, Committer committer) throws IOException {
         Path path = resolveName(name);
         Path directory = Objects.requireNonNull(path.getParent());
         createDirectory(directory);
@@ -55,7 +81,7 @@ final class DirectoryStore implements ObjectStore {
             copyRootMode(temporaryPath, FILE_MODE_MASK);
             contents.writeTo(Channels.newOutputStream(channel));
             channel.force(true);
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+            committer.commitFile(temporaryPath, path);
         } catch (IOException e) {
             Files.deleteIfExists(temporaryPath);
             throw new IOException("cannot write " + path + ": " + e, e);
@@ -82,24 +108,29 @@ final class DirectoryStore implements ObjectStore {
     @Override
     public NavigableMap<String, Long> listFiles(String directory) throws IOException {
         NavigableMap<String, Long> sizes = new TreeMap<>();
-        for (String child : listChildren(directory)) {
+        for (String child : Objects.requireNonNullElse(listChildren(directory), List.<String>of())) {
             String name = directory + "/" + child;
-            if (Files.isDirectory(resolveName(name))) {
-                sizes.putAll(listFiles(name));
-            } else {
-                sizes.put(name, resolveName(name).toFile().length());
+            try {
+                BasicFileAttributes attributes = Files.readAttributes(resolveName(name), BasicFileAttributes.class);
+                sizes.putAll(attributes.isDirectory() ? listFiles(name) : Map.of(name, attributes.size()));
+            } catch (NoSuchFileException e) {
+                // It was deleted after the listing.
             }
         }
         return sizes;
     }
 
     @Override
-    public List<String> listChildren(String directory) throws IOException {
-        return listPaths(resolveName(directory)).stream()
-                .map(path -> path.getFileName().toString())
-                .filter(name -> !name.startsWith(TEMPORARY_PREFIX))
-                .sorted()
-                .toList();
+    public @Nullable List<String> listChildren(String directory) throws IOException {
+        try {
+            return listPaths(resolveName(directory)).stream()
+                    .map(path -> path.getFileName().toString())
+                    .filter(name -> !name.startsWith(TEMPORARY_PREFIX))
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return null;
+        }
     }
 
     @Override
@@ -119,13 +150,16 @@ final class DirectoryStore implements ObjectStore {
     public void close() {}
 
     private static void deleteTree(Path path) throws IOException {
-        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-            for (Path child : listPaths(path)) {
-                deleteTree(child);
-            }
-        }
         try {
-            Files.deleteIfExists(path);
+            if (Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+                    .isDirectory()) {
+                for (Path child : listPaths(path)) {
+                    deleteTree(child);
+                }
+            }
+            Files.delete(path);
+        } catch (NoSuchFileException e) {
+            // Another process has deleted it.
         } catch (DirectoryNotEmptyException e) {
             // A cancelled upload has written its last file, which the next prune deletes.
         }
@@ -134,8 +168,8 @@ final class DirectoryStore implements ObjectStore {
     private static List<Path> listPaths(Path directory) throws IOException {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.toList();
-        } catch (NoSuchFileException e) {
-            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot list " + directory + ": " + e.getCause(), e);
         }
     }
 

@@ -13,9 +13,10 @@ public interface ObjectStore extends AutoCloseable {
     String S3_SCHEME = "s3://";
 
     static ObjectStore open(RepositoryAccess access) {
-        return access.getLocation().startsWith(S3_SCHEME)
-                ? new S3Store(access)
-                : new DirectoryStore(Path.of(access.getLocation()));
+        String location = access.getLocation();
+        return location.startsWith(S3_SCHEME)
+                ? new TimeoutStore(new S3Store(access), location, TimeoutStore.S3_TIMEOUT)
+                : new TimeoutStore(new DirectoryStore(Path.of(location)), location, TimeoutStore.DIRECTORY_TIMEOUT);
     }
 
     /** Creates the directory or the bucket, unless it exists. */
@@ -24,13 +25,17 @@ public interface ObjectStore extends AutoCloseable {
     /** Creates or replaces the file {@code name}. */
     void writeFile(String name, ByteString contents) throws IOException;
 
+    /** Of several concurrent callers, exactly one creates the file {@code name}. */
+    void createFileIfAbsent(String name, ByteString contents) throws IOException;
+
     /** Returns null if there is no such file, and fewer than {@code maxBytes} only at its end. */
     byte @Nullable [] readRange(String name, long offset, int maxBytes) throws IOException;
 
     /** Returns the files at any depth below {@code directory}, with their sizes. */
     NavigableMap<String, Long> listFiles(String directory) throws IOException;
 
-    /** Returns the last components of the names directly in {@code directory}, ascending. */
+    /** Returns the last components of the names directly in {@code directory}, ascending, or null if there is no such directory. The root is "". */
+    @Nullable
     List<String> listChildren(String directory) throws IOException;
 
     void deleteFile(String name) throws IOException;

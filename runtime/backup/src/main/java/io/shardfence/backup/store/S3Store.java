@@ -20,6 +20,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Store implements ObjectStore {
     private static final int MAX_ATTEMPT_COUNT = 6;
     private static final int NOT_FOUND = 404;
+    private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Client client;
@@ -47,9 +49,14 @@ final class S3Store implements ObjectStore {
                 // Many S3 servers refuse the SDK's trailing checksums, and all check Content-MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .addPlugin(LegacyMd5Plugin.create())
-                .overrideConfiguration(
-                        overrides -> overrides.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                .overrideConfiguration(overrides -> overrides
+                        .addExecutionInterceptor(new ResponseCheck())
+                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .retryOnException(failure -> failure instanceof S3Exception refusal
+                                        && "ConditionalRequestConflict"
+                                                .equals(refusal.awsErrorDetails()
+                                                        .errorCode()))
                                 .build()));
         if (!access.getS3Endpoint().isEmpty()) {
             builder.endpointOverride(URI.create(access.getS3Endpoint())).forcePathStyle(true);
@@ -75,6 +82,8 @@ final class S3Store implements ObjectStore {
             } catch (NoSuchBucketException e) {
                 client.createBucket(request -> request.bucket(bucket));
             }
+        } catch (BucketAlreadyOwnedByYouException e) {
+            // A concurrent backup, or an earlier attempt of this request, has created it.
         } catch (SdkException e) {
             throw createFailure("create", "", e);
         }
@@ -83,12 +92,20 @@ final class S3Store implements ObjectStore {
     @Override
     public void writeFile(String name, ByteString contents) throws IOException {
         try {
-            String md5 = Md5Utils.md5AsBase64(contents.newInput());
-            client.putObject(
-                    request -> request.bucket(bucket).key(prefix + name).contentMD5(md5),
-                    RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream"));
+            putObject(name, contents, null);
         } catch (SdkException e) {
             throw createFailure("write", name, e);
+        }
+    }
+
+    @Override
+    public void createFileIfAbsent(String name, ByteString contents) throws IOException {
+        try {
+            putObject(name, contents, "*");
+        } catch (SdkException e) {
+            if (!(e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED)) {
+                throw createFailure("create", name, e);
+            }
         }
     }
 
@@ -133,7 +150,7 @@ final class S3Store implements ObjectStore {
             throw createFailure("list", directory, e);
         }
         return keys.stream()
-                .map(key -> key.substring(prefix.length() + directory.length()).replace("/", ""))
+                .map(key -> key.substring(getKeyPrefix(directory).length()).replace("/", ""))
                 .filter(name -> !name.isEmpty())
                 .sorted()
                 .toList();
@@ -177,7 +194,21 @@ final class S3Store implements ObjectStore {
 
     private Iterable<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter) {
         return client.listObjectsV2Paginator(request ->
-                request.bucket(bucket).prefix(prefix + directory + "/").delimiter(delimiter));
+                request.bucket(bucket).prefix(getKeyPrefix(directory)).delimiter(delimiter));
+    }
+
+    private String getKeyPrefix(String directory) {
+        return directory.isEmpty() ? prefix : prefix + directory + "/";
+    }
+
+    private void putObject(String name, ByteString contents, @Nullable String ifNoneMatch) throws IOException {
+        String md5 = Md5Utils.md5AsBase64(contents.newInput());
+        client.putObject(
+                request -> request.bucket(bucket)
+                        .key(prefix + name)
+                        .contentMD5(md5)
+                        .ifNoneMatch(ifNoneMatch),
+                RequestBody.fromContentProvider(contents::newInput, contents.size(), "application/octet-stream"));
     }
 
     private IOException createFailure(String action, String name, SdkException cause) {

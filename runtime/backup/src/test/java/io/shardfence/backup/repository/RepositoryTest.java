@@ -126,7 +126,8 @@ class RepositoryTest {
             uploadPart(id, cut, base.getLayersCount() > 0 && random.nextInt(4) > 0);
             catalog.pruneBackups(2);
         }
-        BackupManifest manifest = catalog.publishBackup(pending.build());
+        BackupManifest manifest = catalog.createManifest(pending.build());
+        catalog.publishBackup(manifest);
         catalog.deletePending(id);
         return manifest;
     }

@@ -3,6 +3,7 @@ package io.shardfence.simulator.workload;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.LoadSlice;
+import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
@@ -47,6 +48,11 @@ final class MemoryUploads implements BackupWorkers {
     @Override
     public Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener) {
         throw new UnsupportedOperationException("the backup workload requests no load");
+    }
+
+    @Override
+    public Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener) {
+        throw new UnsupportedOperationException("the backup workload requests no probe");
     }
 
     /** Run 0 is the rows, and the others are the delete versions. */

@@ -1,0 +1,108 @@
+package io.shardfence.cli.data;
+
+import static io.shardfence.cli.fixture.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.backup.repository.Repository;
+import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.CliResult;
+import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.DurableFiles;
+import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A path below /proc/self/cwd names another directory on a server with another working directory, as a missing mount does. */
+@Timeout(300)
+class RepositoryMountTest {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(new LocalClusterOptions(1, 3, null, layout -> layout.setShardCount(3)));
+
+    @Test
+    void backupFailsOnlyIfTheOtherViewOfAServerMayBeTheRightOne() throws Exception {
+        Path relativePath = Files.createTempDirectory(Path.of("target"), "repository");
+        String location = "/proc/self/cwd/" + relativePath;
+        Path serverView = cluster.getDirectory().resolve(relativePath);
+        TestRows.writeRows(cluster, TestRows.createRows(100));
+        // The working directory of the other servers.
+        Files.createSymbolicLink(
+                cluster.getDirectory().resolve("logs/target"), Path.of("target").toAbsolutePath());
+        cluster.killNode("server-1");
+        Process server = new ProcessBuilder(
+                        Cli.writeExecutable(cluster.getDirectory().resolve("bin"))
+                                .toString(),
+                        "server",
+                        "--node",
+                        "server-1",
+                        "--cluster",
+                        cluster.getLocalCluster().getClusterFilePath().toString())
+                .directory(cluster.getDirectory().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(cluster.getDirectory().resolve("server-1.out").toFile())
+                .start();
+        try {
+            waitUntil("server-1 listens", () -> isListening(cluster.getFirstServer()));
+            waitUntil(
+                    "every replica is usable",
+                    () -> cluster.getAdmin().checkHealth().getOk());
+            assertThat(runBackup(location).expectExitCode(3).err()).contains("different repositories", "server-1");
+
+            Files.createDirectories(serverView.getParent());
+            Files.createSymbolicLink(serverView, relativePath.toAbsolutePath());
+            assertThat(runBackup(location).expectExitCode(0).err()).doesNotContain("warning");
+
+            Files.delete(serverView);
+            assertThat(runBackup(location).expectExitCode(0).err()).contains("warning", "server-1");
+
+            Repository.openOrCreate(
+                            RepositoryAccess.newBuilder()
+                                    .setLocation(serverView.toString())
+                                    .build(),
+                            "cluster")
+                    .close();
+            Files.createFile(
+                    Files.createDirectory(serverView.resolve("backups")).resolve("00000001-20270101T000000Z-00000000"));
+            assertThat(runBackup(location).expectExitCode(3).err()).contains("different repositories", "server-1");
+
+            // Opening a named pipe blocks, as on a hung mount.
+            Files.delete(serverView.resolve("repository"));
+            assertThat(new ProcessBuilder(List.of(
+                                    "mkfifo", serverView.resolve("repository").toString()))
+                            .start()
+                            .waitFor())
+                    .isZero();
+            assertThat(cluster.runCli("backup", "--repository", location, "--timeout", "10s")
+                            .expectExitCode(0)
+                            .err())
+                    .contains("server-1 did not open the repository");
+            assertThat(cluster.runJson(0, "verify", "--repository", location)
+                            .get("row_count")
+                            .asInt())
+                    .isEqualTo(100);
+        } finally {
+            server.destroyForcibly().waitFor();
+            Files.delete(cluster.getDirectory().resolve("logs/target"));
+            DurableFiles.deleteDirectory(relativePath);
+        }
+    }
+
+    private static boolean isListening(NodeEntry node) {
+        try (Socket unused = new Socket(node.host(), node.httpPort())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private CliResult runBackup(String location) {
+        return cluster.runCli("backup", "--repository", location);
+    }
+}

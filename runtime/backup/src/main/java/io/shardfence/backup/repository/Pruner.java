@@ -1,0 +1,160 @@
+package io.shardfence.backup.repository;
+
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BlobReference;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Deletes backups and files, but only what a complete view of the repository proves to be unneeded. */
+final class Pruner {
+    private final Repository repository;
+    private final Catalog catalog;
+
+    Pruner(Repository repository, Catalog catalog) {
+        this.repository = repository;
+        this.catalog = catalog;
+    }
+
+    List<String> pruneBackups(int keepCount) throws IOException, InterruptedException {
+        Catalog.Listing before = catalog.listContents();
+        List<String> ids = before.backupIds();
+        List<String> prunedIds = ids.subList(0, Math.max(0, ids.size() - keepCount));
+        List<String> keptIds = ids.subList(prunedIds.size(), ids.size());
+        List<BackupManifest> kept = readManifests(keptIds);
+        Set<String> neededIds = listPendingNeeds(before.pendingIds());
+        kept.forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
+        FileCheck.checkLayers(
+                repository,
+                kept.stream()
+                        .flatMap(manifest -> manifest.getLayersList().stream())
+                        .distinct()
+                        .toList());
+        requireIntactSuccessor(prunedIds, kept);
+        for (String id : prunedIds) {
+            catalog.deleteManifest(id);
+        }
+        // A backup may have begun to build on one of those.
+        Catalog.Listing after = catalog.listContents();
+        if (!after.backupIds().containsAll(keptIds)
+                || after.backupIds().stream().anyMatch(prunedIds::contains)) {
+            throw Failures.createRetryable("the backups should now be " + keptIds + ", but are " + after.backupIds()
+                    + "; is another prune running?");
+        }
+        neededIds.addAll(listNeeds(after.pendingIds(), after.backupIds()));
+        for (String id : after.dataIds()) {
+            if (!neededIds.contains(id)) {
+                catalog.deleteData(id);
+            }
+        }
+        return prunedIds;
+    }
+
+    /** Deletes the files of the pending backup {@code backupId}, unless it has a manifest or another backup builds on it. */
+    void deleteDataIfUnneeded(String backupId) throws IOException {
+        Catalog.Listing listing = catalog.listContents();
+        List<String> otherPendingIds = new ArrayList<>(listing.pendingIds());
+        otherPendingIds.remove(backupId);
+        try {
+            if (listNeeds(otherPendingIds, listing.backupIds()).contains(backupId)) {
+                return;
+            }
+        } catch (AdminException e) {
+            // The needs of a damaged record are unknown. A prune deletes the files once that record is gone.
+            return;
+        }
+        catalog.deleteData(backupId);
+    }
+
+    /**
+     * Fails unless some kept backup is intact whenever a pruned one is. Damage in a layer that all pruned backups share
+     * would have ruined them too, so only the other layers are read.
+     */
+    private void requireIntactSuccessor(List<String> prunedIds, List<BackupManifest> kept)
+            throws IOException, InterruptedException {
+        List<Set<String>> prunedDataIds = new ArrayList<>();
+        for (String id : prunedIds) {
+            try {
+                catalog.findManifest(id).ifPresent(manifest -> prunedDataIds.add(listDataIds(manifest)));
+            } catch (AdminException e) {
+                // A backup with a damaged manifest cannot be restored.
+            }
+        }
+        if (prunedDataIds.isEmpty()) {
+            return;
+        }
+        Map<BlobReference, Optional<String>> damageByLayer = new HashMap<>();
+        Set<String> damages = new TreeSet<>();
+        for (BackupManifest manifest : kept) {
+            Optional<String> damage = Optional.empty();
+            // Oldest first, so that known damage is met before a new layer is read.
+            for (int index = manifest.getLayersCount() - 1; index >= 0 && damage.isEmpty(); index--) {
+                BlobReference layer = manifest.getLayers(index);
+                if (!prunedDataIds.stream().allMatch(dataIds -> dataIds.contains(Catalog.getBackupId(layer)))) {
+                    damage = damageByLayer.containsKey(layer) ? damageByLayer.get(layer) : findDamage(layer);
+                    damageByLayer.put(layer, damage);
+                }
+            }
+            if (damage.isEmpty()) {
+                return;
+            }
+            damages.add(damage.get());
+        }
+        throw Failures.createRejected("no backup to keep is intact, so nothing was deleted: "
+                + String.join("; ", damages) + "; run `shardfence backup --full`");
+    }
+
+    private Optional<String> findDamage(BlobReference layer) throws IOException, InterruptedException {
+        try {
+            FileCheck.checkBlocks(repository, layer);
+            return Optional.empty();
+        } catch (AdminException e) {
+            return Optional.of(e.getOutcome().getReason());
+        }
+    }
+
+    /** Returns the ids whose directories in {@code data} those backups need. */
+    private Set<String> listNeeds(List<String> pendingIds, List<String> backupIds) throws IOException {
+        Set<String> neededIds = listPendingNeeds(pendingIds);
+        readManifests(backupIds).forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
+        return neededIds;
+    }
+
+    private Set<String> listPendingNeeds(List<String> pendingIds) throws IOException {
+        Set<String> neededIds = new HashSet<>(pendingIds);
+        for (String id : pendingIds) {
+            try {
+                Optional<BackupManifest> manifest = catalog.findPending(id).map(pending -> pending.getManifest());
+                // It may have finished since the listing.
+                (manifest.isPresent() ? manifest : catalog.findManifest(id))
+                        .ifPresent(found -> neededIds.addAll(listDataIds(found)));
+            } catch (AdminException e) {
+                throw Failures.createRejected(
+                        e.getOutcome().getReason() + "; the next `shardfence backup` discards that unfinished backup");
+            }
+        }
+        return neededIds;
+    }
+
+    /** Fails if another prune has deleted one of the backups, because its successor may be too new to be listed. */
+    private List<BackupManifest> readManifests(List<String> backupIds) throws IOException {
+        List<BackupManifest> manifests = new ArrayList<>();
+        for (String id : backupIds) {
+            manifests.add(catalog.readManifest(id));
+        }
+        return manifests;
+    }
+
+    private static Set<String> listDataIds(BackupManifest manifest) {
+        return Set.copyOf(
+                manifest.getLayersList().stream().map(Catalog::getBackupId).toList());
+    }
+}

@@ -1,0 +1,80 @@
+package io.shardfence.backup.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.backup.ParallelTasks;
+import io.shardfence.protocol.wire.RepositoryAccess;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Alters the response to each request of each call in turn. The request has taken effect, so a retry repeats it. */
+@Timeout(120)
+class S3StoreTest {
+    enum Fault {
+        CLOSE_BEFORE_RESPONSE,
+        CLOSE_AFTER_STATUS_LINE,
+        CLOSE_AFTER_HEADERS,
+        CLOSE_BEFORE_LAST_BYTE,
+        SERVICE_UNAVAILABLE;
+
+        String alterResponse(String response) {
+            return switch (this) {
+                case CLOSE_BEFORE_RESPONSE -> "";
+                case CLOSE_AFTER_STATUS_LINE -> response.substring(0, response.indexOf("\r\n") + 2);
+                case CLOSE_AFTER_HEADERS -> response.substring(0, response.indexOf("\r\n\r\n") + 4);
+                case CLOSE_BEFORE_LAST_BYTE -> response.substring(0, response.length() - 1);
+                case SERVICE_UNAVAILABLE -> S3Stub.formatError(503, "ServiceUnavailable");
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyCallHasItsUsualResult(Fault fault) throws Exception {
+        int requestCount = runCalls(-1, fault::alterResponse);
+        assertThat(requestCount).isGreaterThan(15);
+        ParallelTasks.runTasks(
+                IntStream.range(0, requestCount).boxed().toList(), index -> runCalls(index, fault::alterResponse));
+    }
+
+    @Test
+    void conflictOfConditionalWritesIsRetried() throws IOException {
+        runCalls(1, response -> S3Stub.formatError(409, "ConditionalRequestConflict"));
+    }
+
+    /** Returns the number of requests. */
+    private static int runCalls(int faultIndex, UnaryOperator<String> fault) throws IOException {
+        try (S3Stub stub = new S3Stub(faultIndex, fault);
+                ObjectStore store = ObjectStore.open(RepositoryAccess.newBuilder()
+                        .setLocation("s3://bucket/prefix")
+                        .setS3Endpoint(stub.getEndpoint())
+                        .setS3Region("us-east-1")
+                        .setS3AccessKeyId("access")
+                        .setS3SecretAccessKey("secret")
+                        .build())) {
+            store.createRoot();
+            store.createFileIfAbsent("header", ByteString.copyFromUtf8("first"));
+            store.createFileIfAbsent("header", ByteString.copyFromUtf8("second"));
+            store.writeFile("data/a/1", ByteString.copyFromUtf8("one"));
+            stub.objects.putAll(Map.of("prefix/data/a/2", "four", "prefix/data/b/1", "x", "prefix/data/c", "y"));
+
+            assertThat(store.readRange("header", 0, 100)).isEqualTo("first".getBytes(UTF_8));
+            assertThat(store.readRange("absent", 0, 100)).isNull();
+            assertThat(store.listChildren("")).containsExactly("data", "header");
+            assertThat(store.listChildren("data")).containsExactly("a", "b", "c");
+            assertThat(store.listFiles("data/a")).isEqualTo(Map.of("data/a/1", 3L, "data/a/2", 4L));
+            store.deleteFile("data/c");
+            store.deleteDirectory("data/a");
+            assertThat(stub.objects).containsOnlyKeys("prefix/header", "prefix/data/b/1");
+            return stub.requestCount.get();
+        }
+    }
+}
