@@ -36,7 +36,11 @@ final class PageBuilder implements QueryTask {
         FieldDescriptor next = part.getDescriptorForType().findFieldByName("next");
         page.getFieldBuilder(kind).clearField(next).mergeFrom(part);
         cursor = (String) part.getField(next);
-        remainingCount -= partSize;
+        // A part of large records ends early.
+        remainingCount -= part.getDescriptorForType().getFields().stream()
+                .filter(FieldDescriptor::isRepeated)
+                .mapToInt(part::getRepeatedFieldCount)
+                .sum();
         byteCount += part.getSerializedSize();
         return part.hasField(next) && remainingCount > 0 && byteCount < MAX_PAGE_BYTES ? null : page;
     }

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Copy;
+import io.shardfence.coordinator.state.HoldLists;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
@@ -47,7 +48,7 @@ record StatusQueries(
                 .setLeader(getNodeName(context.env().nodeId()))
                 .setTerm(context.term())
                 .setMapVersion(state.getMapVersion())
-                .addAllHolds(state.getHolds())
+                .addAllHolds(HoldLists.limitDetails(state.getHolds()))
                 .setTimeUs(context.getNowUs())
                 .setChunkCount(state.getTopology().getChunkCount())
                 .setShardCount(state.getTopology().getShardsCount())

@@ -50,6 +50,9 @@ public final class RequestRouter {
     /** The rest is room for stops and aborts. */
     private static final int MAX_REQUEST_COUNT = 4096;
 
+    /** Larger replies would delay the heartbeats that share the control lane, or fill its queue. */
+    private static final int MAX_CONTROL_REPLY_BYTES = 64 << 10;
+
     private static final long MAX_UNAPPLIED_BYTES = 64 << 20;
     private static final int MAX_NAMED_WAITING_GROUP_COUNT = 3;
 
@@ -305,11 +308,9 @@ public final class RequestRouter {
     private void sendReply(Origin origin, Lane lane, AdminReply.Builder reply) {
         reply.setRequestId(origin.requestId())
                 .setLeaderNode(local.get().getReplica().getLeader());
+        Envelope message = Envelope.newBuilder().setAdminReply(reply).build();
         env.network()
-                .send(
-                        origin.peer(),
-                        lane,
-                        Envelope.newBuilder().setAdminReply(reply).build());
+                .send(origin.peer(), message.getSerializedSize() > MAX_CONTROL_REPLY_BYTES ? Lane.BULK : lane, message);
     }
 
     private static AdminReply.Builder createRefusal(AdminRequest request, Outcome outcome) {

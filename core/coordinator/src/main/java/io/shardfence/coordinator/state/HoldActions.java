@@ -132,7 +132,7 @@ public final class HoldActions {
             return Outcomes.createRejected(
                             "there is no default hold to release; if you had placed one, another start released it, and chunks may have moved")
                     .toBuilder()
-                    .addAllRemainingHolds(holdsByStopId.values())
+                    .addAllRemainingHolds(HoldLists.limitDetails(holdsByStopId.values()))
                     .build();
         }
         List<String> released = isPlain
@@ -156,7 +156,7 @@ public final class HoldActions {
         }
         return Outcomes.createOk()
                 .addAllReleased(released)
-                .addAllRemainingHolds(holdsByStopId.values())
+                .addAllRemainingHolds(HoldLists.limitDetails(holdsByStopId.values()))
                 .build();
     }
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stored records that can be found by id, and listed in the order of their creation. */
 final class OrderedRecords<T extends MessageLite> {
+    private static final int MAX_LISTED_BYTES = 256 << 10;
+
     private final KeyValueStore store;
     private final StoreKeys records;
     private final StoreKeys order;
@@ -45,12 +47,19 @@ final class OrderedRecords<T extends MessageLite> {
         store.put(records.createKey(id), record.toByteArray());
     }
 
+    /** The list ends early with the record that takes it past {@link #MAX_LISTED_BYTES}. */
     List<T> listRecords(long firstIndex, int limit) {
         List<String> ids = new ArrayList<>();
         store.scan(order.createKey(firstIndex), order.createEndKey(), (key, value) -> {
             ids.add(new String(value, StandardCharsets.UTF_8));
             return ids.size() < limit;
         });
-        return ids.stream().map(id -> Objects.requireNonNull(find(id))).toList();
+        List<T> listed = new ArrayList<>();
+        for (long byteCount = 0; listed.size() < ids.size() && byteCount < MAX_LISTED_BYTES; ) {
+            T record = Objects.requireNonNull(find(ids.get(listed.size())));
+            listed.add(record);
+            byteCount += record.getSerializedSize();
+        }
+        return listed;
     }
 }

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.StatusQuery;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +79,49 @@ class QueryLoadTest {
                 .containsExactlyElementsOf(IntStream.range(0, COMMAND_COUNT)
                         .mapToObj(index -> "abort-" + index)
                         .toList());
+    }
+
+    @Test
+    void pageOfLargeRecordsEndsNearItsByteLimitAndAvoidsTheControlLane() {
+        int recordCount = 64;
+        for (int index = 0; index < recordCount; index++) {
+            Command.Builder start = Command.newBuilder().setId("large-" + index);
+            start.getStartBuilder()
+                    .setHold("unknown")
+                    .getObservedHoldsBuilder()
+                    .addAllStopIds(Collections.nCopies(1_024, "s".repeat(128)));
+            cluster.runSuccessfully(start.build());
+        }
+        List<Lane> replyLanes = new ArrayList<>();
+        cluster.network.addFilter(
+                (sender, receiver, lane, message) -> !message.hasAdminReply() || replyLanes.add(lane));
+
+        AuditReply page = cluster.runRequest(createAuditRequest(String.valueOf(COMMAND_COUNT), recordCount))
+                .getAudit();
+
+        assertThat(page.getSerializedSize()).isBetween(2 << 20, 5 << 19);
+        assertThat(page.getNext()).isEqualTo(String.valueOf(COMMAND_COUNT + page.getCommandsCount()));
+        assertThat(replyLanes).containsOnly(Lane.BULK);
+    }
+
+    @Test
+    void statusAndStartListEveryHoldButNotEveryLongReason() {
+        int holdCount = 200;
+        for (int index = 0; index < holdCount; index++) {
+            Command.Builder stop = Commands.createStop("stop-" + index).toBuilder();
+            stop.getStopBuilder().setReason("\u591c".repeat(1_024));
+            cluster.runSuccessfully(stop.build());
+        }
+        Command.Builder start = Command.newBuilder().setId("start");
+        start.getStartBuilder().setStopId("stop-0");
+
+        Outcome outcome = cluster.runCommand(start.build()).getOutcome();
+
+        assertThat(outcome.getSerializedSize()).isLessThan(80 << 10);
+        assertThat(outcome.getRemainingHoldsList())
+                .hasSize(holdCount)
+                .isEqualTo(cluster.getStatus().getHoldsList());
+        assertThat(outcome.getRemainingHolds(1).getReason()).hasSize(1_024);
     }
 
     private long sendToLeader(AdminRequest.Builder request) {
