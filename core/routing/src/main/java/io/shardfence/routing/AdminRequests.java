@@ -11,7 +11,6 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,10 +100,13 @@ final class AdminRequests {
         private final Consumer<AdminReply> callback;
         private final long deadlineMs;
         private final Cancellable deadlineTimer;
-        private final List<Long> requestIds = new ArrayList<>();
+        /** By coordinator, the attempt that it has not answered. */
+        private final Map<Integer, Long> requestIds = new LinkedHashMap<>();
+
         private Cancellable attemptTimer = () -> {};
         private AdminReply replyAtDeadline;
         private int lastNode;
+        private int sentCount;
         private int hedgeCount;
 
         Call(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
@@ -119,10 +121,12 @@ final class AdminRequests {
             long nowMs = env.scheduler().getNowMs();
             long remainingMs = deadlineMs - nowMs;
             long timeoutMs = remainingMs - Math.min(MAX_REPLY_MARGIN_MS, remainingMs / 10);
-            long requestId = nextRequestId++;
             lastNode = chooseCoordinator();
-            requestIds.add(requestId);
-            attempts.put(requestId, new Attempt(this, lastNode, nowMs));
+            sentCount++;
+            // A coordinator ignores the id of a request that it still holds, so a hedge only makes up for a lost
+            // message.
+            long requestId = requestIds.computeIfAbsent(lastNode, unused -> nextRequestId++);
+            attempts.putIfAbsent(requestId, new Attempt(this, lastNode, nowMs));
             AdminRequest.Builder attempt = request.toBuilder()
                     .setRequestId(requestId)
                     .setTimeoutMs((int) Math.max(1, Math.min(MAX_ATTEMPT_TIMEOUT_MS, timeoutMs)));
@@ -135,6 +139,7 @@ final class AdminRequests {
         }
 
         void onReply(Attempt attempt, AdminReply reply) {
+            requestIds.remove(attempt.node());
             if (reply.getLeaderNode() != 0) {
                 leader = reply.getLeaderNode();
             }
@@ -159,7 +164,7 @@ final class AdminRequests {
 
         void scheduleRetry() {
             attemptTimer.cancel();
-            attemptTimer = env.scheduler().schedule(Backoff.getDelayMs(requestIds.size()), this::sendAttempt);
+            attemptTimer = env.scheduler().schedule(Backoff.getDelayMs(sentCount), this::sendAttempt);
         }
 
         private void sendHedge() {
@@ -203,7 +208,7 @@ final class AdminRequests {
         private void finishCall(AdminReply reply) {
             deadlineTimer.cancel();
             attemptTimer.cancel();
-            requestIds.forEach(attempts::remove);
+            requestIds.values().forEach(attempts::remove);
             pendingCount--;
             callback.accept(reply);
         }

@@ -42,6 +42,21 @@ class AdminRequestsTest {
     }
 
     @Test
+    void waitingCommandHasOneRequestIdAtEachCoordinator() {
+        cluster.client.sendAdminRequest(STOP, 30_000, replies::add);
+        cluster.scheduler.runFor(29_000);
+
+        assertThat(cluster.adminRequests).hasSizeGreaterThan(20);
+        assertThat(cluster.adminRequests.stream()
+                        .map(sent -> sent.message().getRequestId())
+                        .distinct())
+                .hasSameSizeAs(cluster.adminRequests.stream()
+                        .map(Sent::node)
+                        .distinct()
+                        .toList());
+    }
+
+    @Test
     void deadlineReportsTheBlockersOfAnEarlierAttempt() {
         cluster.client.sendAdminRequest(STOP, 1_000, replies::add);
         Outcome.Builder retryable = Outcome.newBuilder().setStatus(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);

@@ -22,6 +22,7 @@ import io.shardfence.protocol.wire.StepDownReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.Replica;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,15 +41,6 @@ public final class RequestRouter {
 
     private static final int REPLY_MARGIN_DIVISOR = 10;
     private static final long FORWARD_RETRY_MS = 500;
-    /** Each reply may take megabytes, and they are built one at a time. */
-    private static final int MAX_LARGE_QUERY_COUNT = 16;
-
-    private static final int MAX_QUERY_COUNT = 1024;
-
-    /** The rest is room for commands. */
-    private static final int MAX_ORDINARY_REQUEST_COUNT = 2048;
-    /** The rest is room for stops and aborts. */
-    private static final int MAX_REQUEST_COUNT = 4096;
 
     /** Larger replies would delay the heartbeats that share the control lane, or fill its queue. */
     private static final int MAX_CONTROL_REPLY_BYTES = 64 << 10;
@@ -63,8 +55,8 @@ public final class RequestRouter {
     private final Map<Origin, PendingCall> calls = new LinkedHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<PendingCall> callsByForwardId = new Long2ObjectLinkedOpenHashMap<>();
     private final QueryScheduler queries;
+    private final Map<RequestClass, Integer> pendingCounts = new EnumMap<>(RequestClass.class);
     private long nextForwardId;
-    private int largeQueryCount;
 
     private record Origin(int peer, long requestId) {}
 
@@ -156,7 +148,7 @@ public final class RequestRouter {
         } else {
             PendingCall call = new PendingCall(origin, request);
             calls.put(origin, call);
-            largeQueryCount += Queries.isLarge(request) ? 1 : 0;
+            pendingCounts.merge(RequestClass.classifyRequest(request), 1, Integer::sum);
             callsByForwardId.put(call.forwardId, call);
             dispatchCall(call);
         }
@@ -196,15 +188,11 @@ public final class RequestRouter {
     }
 
     private boolean isOverloaded(AdminRequest request) {
-        if (request.getCommand().hasStop() || request.getCommand().hasAbort()) {
-            return calls.size() >= MAX_REQUEST_COUNT;
-        }
-        if (!request.hasCommand() && !request.hasStepDown()) {
-            return calls.size() >= MAX_QUERY_COUNT
-                    || (Queries.isLarge(request) && largeQueryCount >= MAX_LARGE_QUERY_COUNT);
-        }
-        return calls.size() >= MAX_ORDINARY_REQUEST_COUNT
-                || (request.hasCommand() && local.get().getReplica().getUnappliedByteCount() > MAX_UNAPPLIED_BYTES);
+        RequestClass requestClass = RequestClass.classifyRequest(request);
+        return pendingCounts.getOrDefault(requestClass, 0) >= requestClass.maxPendingCount
+                || (requestClass == RequestClass.OTHER_COMMAND
+                        && request.hasCommand()
+                        && local.get().getReplica().getUnappliedByteCount() > MAX_UNAPPLIED_BYTES);
     }
 
     private void dispatchCall(PendingCall call) {
@@ -297,7 +285,7 @@ public final class RequestRouter {
 
     private void removeCall(PendingCall call) {
         calls.remove(call.origin);
-        largeQueryCount -= Queries.isLarge(call.request) ? 1 : 0;
+        pendingCounts.merge(RequestClass.classifyRequest(call.request), -1, Integer::sum);
         callsByForwardId.remove(call.forwardId);
         call.timer.cancel();
         if (call.handler != null) {

@@ -144,6 +144,27 @@ class RequestRouterTest {
     }
 
     @Test
+    void stopsThatWaitForCleanupKeepOutNoOtherRequest() {
+        cluster.shards.silentShards.add(0);
+        cluster.stepDown();
+        Command waiting = Command.newBuilder()
+                .setId("waiting")
+                .setStop(StopCommand.newBuilder().setWaitCleanup(true))
+                .build();
+        long lastId = 0;
+        for (int count = 0; count < 5_000; count++) {
+            lastId = cluster.sendRequest(
+                    cluster.findLeader(), AdminRequest.newBuilder().setCommand(waiting));
+        }
+        assertThat(cluster.waitForReply(lastId).getCommand().getOutcome().getReason())
+                .contains("overloaded");
+
+        assertThat(cluster.runCommand(STOP).getSafeToSnapshot()).isTrue();
+        cluster.runSuccessfully(Commands.createStart("start"));
+        assertThat(cluster.getStatus().getLeader()).isNotEmpty();
+    }
+
+    @Test
     void auditAndMapArePaged() {
         cluster.runSuccessfully(STOP);
         AuditReply first = cluster.runRequest(AdminRequest.newBuilder()
