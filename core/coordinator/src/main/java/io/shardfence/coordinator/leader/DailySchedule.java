@@ -5,6 +5,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The daily windows in which the balancer may open moves. */
@@ -27,9 +28,19 @@ public final class DailySchedule {
         }
     }
 
+    /** Another coordinator, whose JDK has newer time zone data, may have accepted the zone. */
+    static Optional<String> describeUnknownTimeZone(DailyWindows schedule) {
+        return schedule.getWindowsCount() == 0 || isValidTimeZone(schedule.getTimeZone())
+                ? Optional.empty()
+                : Optional.of("the daily windows stay closed, because the leader's JDK does not know the time zone "
+                        + schedule.getTimeZone() + "; update that JDK, or set another time zone");
+    }
+
     static boolean isOpen(DailyWindows schedule, long wallTimeUs) {
         if (schedule.getWindowsCount() == 0) {
             return true;
+        } else if (!isValidTimeZone(schedule.getTimeZone())) {
+            return false;
         }
         LocalTime now = LocalTime.ofInstant(Instant.ofEpochMilli(wallTimeUs / 1000), ZoneId.of(schedule.getTimeZone()));
         return schedule.getWindowsList().stream().anyMatch(window -> contains(window, now));

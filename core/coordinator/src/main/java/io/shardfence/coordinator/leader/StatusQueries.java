@@ -206,7 +206,11 @@ record StatusQueries(
             return Optional.of("shard " + context.laggingShards().iterator().nextInt()
                     + " reports, but does not apply its directives");
         }
-        return balancerQueries.balancer().isWindowOpen() ? Optional.empty() : Optional.of("outside the daily windows");
+        return balancerQueries.balancer().isWindowOpen()
+                ? Optional.empty()
+                : DailySchedule.describeUnknownTimeZone(
+                                context.state().getSettings().getSchedule())
+                        .or(() -> Optional.of("outside the daily windows"));
     }
 
     /** Other founders would be unsafe while the first ones may elect a leader, so only an operator can end this wait. */
