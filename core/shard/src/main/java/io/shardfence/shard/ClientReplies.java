@@ -59,7 +59,13 @@ final class ClientReplies {
     boolean admitOperation(PendingOperation pending) {
         pendingCount++;
         pendingBytes += pending.getByteCount();
-        return pendingCount <= MAX_PENDING_COUNT && pendingBytes <= MAX_PENDING_BYTES;
+        while (pendingCount > MAX_PENDING_COUNT || pendingBytes > MAX_PENDING_BYTES) {
+            // A client that gets no replies confirms nothing, and its writes must not keep out those of others.
+            if (!writeGuard.refuseOldestUnconfirmed()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void sendResult(PendingOperation pending, Result.Builder result) {

@@ -82,9 +82,7 @@ final class LateWriteGuard {
         Attempt superseded = unconfirmed.put(attempt.getId(), attempt);
         replies.requestConfirmation(pending);
         if (superseded != null) {
-            ByteString supersededKey = superseded.pending.operation().getKey();
             refuseAttempt(superseded);
-            advanceQueue(supersededKey);
         }
     }
 
@@ -113,6 +111,15 @@ final class LateWriteGuard {
                 }
             }
         }
+    }
+
+    /** Returns false if no attempt waits for its confirmation. */
+    boolean refuseOldestUnconfirmed() {
+        if (unconfirmed.isEmpty()) {
+            return false;
+        }
+        refuseAttempt(unconfirmed.values().iterator().next());
+        return true;
     }
 
     /** Refuses the attempts whose confirmation is overdue. Each further attempt may delay the others twice as long. */
@@ -176,8 +183,10 @@ final class LateWriteGuard {
     }
 
     private void refuseAttempt(Attempt attempt) {
-        getQueue(attempt.pending.operation().getKey()).remove(attempt);
+        ByteString key = attempt.pending.operation().getKey();
+        getQueue(key).remove(attempt);
         sendRefusal(attempt);
+        advanceQueue(key);
     }
 
     private void sendRefusal(Attempt attempt) {
