@@ -2,6 +2,7 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.shard.state.RecentChangesBudget;
 import io.shardfence.transfer.BatchWindow;
 import io.shardfence.transfer.Direction;
 import io.shardfence.transfer.Pacer;
@@ -39,6 +40,7 @@ final class CopyScheduler {
 
     private final DeferredTask sendTask;
     private final BatchWindow window = new BatchWindow();
+    private final RecentChangesBudget recentChangesBudget = new RecentChangesBudget();
     private long inFlightBytes;
     private int followerExportCount;
     private boolean awaitsGrant;
@@ -52,6 +54,10 @@ final class CopyScheduler {
         this.loopShare = new EventLoopShare(scheduler, pacer::getBudgetUs);
         this.sendTask = new DeferredTask(scheduler, this::sendBatches);
         this.lastCoordinatorContactMs = scheduler.getNowMs();
+    }
+
+    RecentChangesBudget getRecentChangesBudget() {
+        return recentChangesBudget;
     }
 
     EventLoopShare getLoopShare() {

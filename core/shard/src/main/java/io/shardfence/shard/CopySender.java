@@ -179,7 +179,8 @@ final class CopySender {
             caughtUpMoveId = 0;
             writeCredit.resetBalance();
         }
-        recentChanges = source.setCachingChanges(sendsChanges());
+        recentChanges =
+                source.setCachingChanges(sendsChanges(), server.copyScheduler().getRecentChangesBudget());
         if (!canSend()) {
             return;
         }
@@ -232,7 +233,7 @@ final class CopySender {
 
     void close() {
         discardInFlight();
-        source.setCachingChanges(false);
+        source.setCachingChanges(false, server.copyScheduler().getRecentChangesBudget());
     }
 
     private State getState() {

@@ -83,11 +83,12 @@ public final class CopySource {
     }
 
     /** Starts or ends the caching of changed keys, and returns the cache. */
-    public @Nullable RecentChanges setCachingChanges(boolean enabled) {
-        if (!enabled) {
+    public @Nullable RecentChanges setCachingChanges(boolean enabled, RecentChangesBudget budget) {
+        if (!enabled && copy.recentChanges != null) {
+            copy.recentChanges.removeBelow(Long.MAX_VALUE);
             copy.recentChanges = null;
-        } else if (copy.recentChanges == null) {
-            copy.recentChanges = new RecentChanges(copy.changeCount, state.rules.getMaxRecentChangeCount());
+        } else if (enabled && copy.recentChanges == null) {
+            copy.recentChanges = new RecentChanges(copy.changeCount, state.rules.getMaxRecentChangeCount(), budget);
         }
         return copy.recentChanges;
     }

@@ -9,16 +9,22 @@ import java.util.Collection;
  * cache of the stored changed keys, with which the last batch before a cutover costs no scan.
  */
 public final class RecentChanges {
+    /** What a listed key takes on the heap beyond its bytes. */
+    private static final int KEY_OVERHEAD_BYTES = 128;
+
     private final Object2ObjectLinkedOpenHashMap<ByteString, Change> changes = new Object2ObjectLinkedOpenHashMap<>(0);
     private final int maxKeyCount;
+    private final RecentChangesBudget budget;
     /** Every change from this index on is listed, or superseded by one that is. */
     private long firstIndex;
 
     private long byteCount;
+    private long heapBytes;
 
     record Change(ByteString key, long index, int rowBytes) {}
 
-    RecentChanges(long firstIndex, int maxKeyCount) {
+    RecentChanges(long firstIndex, int maxKeyCount, RecentChangesBudget budget) {
+        this.budget = budget;
         this.firstIndex = firstIndex;
         this.maxKeyCount = maxKeyCount;
     }
@@ -35,22 +41,53 @@ public final class RecentChanges {
         return byteCount;
     }
 
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
     Collection<Change> getAll() {
         return changes.values();
     }
 
     void addChange(Change change) {
-        Change superseded = changes.putAndMoveToLast(change.key(), change);
+        // The map keeps the key of its first entry, so a superseding change would retain a second copy.
+        Change superseded = changes.remove(change.key());
+        changes.put(change.key(), change);
         byteCount += change.rowBytes() - (superseded == null ? 0 : superseded.rowBytes());
-        if (changes.size() > maxKeyCount) {
-            removeBelow(getAll().iterator().next().index() + 1);
+        if (superseded == null) {
+            addHeapBytes(getHeapBytes(change));
         }
+        if (changes.size() > maxKeyCount) {
+            removeOldest();
+        }
+        budget.evictExcess();
     }
 
     void removeBelow(long index) {
         firstIndex = Math.max(firstIndex, index);
         while (!changes.isEmpty() && getAll().iterator().next().index() < index) {
-            byteCount -= changes.removeFirst().rowBytes();
+            Change removed = changes.removeFirst();
+            byteCount -= removed.rowBytes();
+            addHeapBytes(-getHeapBytes(removed));
         }
+    }
+
+    void removeOlderHalf() {
+        for (int keptCount = changes.size() / 2; changes.size() > keptCount; ) {
+            removeOldest();
+        }
+    }
+
+    private void removeOldest() {
+        removeBelow(getAll().iterator().next().index() + 1);
+    }
+
+    private void addHeapBytes(long addedBytes) {
+        heapBytes += addedBytes;
+        budget.addHeapBytes(this, addedBytes);
+    }
+
+    private static int getHeapBytes(Change change) {
+        return KEY_OVERHEAD_BYTES + change.key().size();
     }
 }
