@@ -149,6 +149,9 @@ class AbandonedWriteTest {
         List<DataResult> results = new ArrayList<>();
         for (int index = 0; index < 2 * keyCount; index++) {
             boolean isAbandoned = index >= keyCount;
+            if (index == keyCount) {
+                simulation.waitUntil("the other keys are written", () -> results.size() == keyCount);
+            }
             (changesRouter && !isAbandoned ? otherRouter : router)
                     .client()
                     .execute(
