@@ -24,8 +24,11 @@ every 25 ms, and the tables of recent writes are exact ([clients-6](bug-clients-
 | Ask all servers of any cluster | Each of 400 idle routers would keep 400 connections. A cluster on several machines has TLS, where a half-close gets no replies anyway. |
 | Compare the age of the key's last write with the age of the close | It needs no messages, but trusts the rates of two clocks. |
 
+The first version failed one of 2,000 half-closed `SET`s of one key on a cold cluster: its attempt had timed out, and the leader took the pipeline's later `SET`s for a conflict with its retry.
+Such a `SET` now succeeds once a later one of its chain has been applied.
+
 **Cost.** A script that half-closes gets `UNAVAILABLE` or `UNKNOWN` if another client wrote its key, or the shard failed over or moved a chunk, since the router last heard from the
-server: up to 100 ms earlier, or with more than 16 servers at any time. The router cannot tell that write from one that followed the close. Each request takes one more poll that does not block, and an idle
+server: up to 100 ms earlier, or with more than 16 servers at any time. The router cannot tell that write from one that followed the close. Of 100 one-line scripts that wrote one key through two routers in turn, without a pause, 70 failed; with one router or distinct keys, none of 300 did. Each request takes one more poll that does not block, and an idle
 router sends up to 160 small messages a second.
 
 **Tests.** `RespConnectionTest.firstCommandsOfAConnectionRunAsAbandoned` and `writeOfAConnectionThatWasNeverIdleIsAbandoned`, `ClosePollingTest` on the native transport, and

@@ -313,6 +313,7 @@ final class DataOperations {
                 env.tracer().hitProbe(ClientProbe.RESULT_OF_EARLIER_ATTEMPT_ACCEPTED);
             }
             Status status = code == ResultCode.RESULT_CODE_OK ? Status.OK : Status.NO_MATCH;
+            SetChains.onApplied(operation);
             finishOperation(operation, new DataResult(status, result.getValue(), ""));
         } else if (current) {
             operation.node = LeaderCache.NO_NODE;
@@ -353,7 +354,7 @@ final class DataOperations {
             }
             case RESULT_CODE_UNCONFIRMED -> {
                 if (operation.isAbandoned()) {
-                    failOperation(operation, Status.UNAVAILABLE, OVERTAKEN_CAUSE);
+                    onOvertaken(operation, nowMs);
                 } else {
                     retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
                 }
@@ -382,6 +383,17 @@ final class DataOperations {
                 operation.ambiguousAttemptCount++;
                 failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);
             }
+        }
+    }
+
+    /** The retry of an abandoned SET may have been overtaken only by the later SETs of its own pipeline. */
+    private void onOvertaken(PendingOperation operation, long nowMs) {
+        if (SetChains.isSuperseded(operation)) {
+            finishOperation(operation, new DataResult(Status.OK, ByteString.EMPTY, ""));
+        } else if (SetChains.hasSuccessor(operation) && pending.containsKey(SetChains.getLastSequence(operation))) {
+            retryOperation(operation, OVERTAKEN_CAUSE, MIN_SWEEP_INTERVAL_MS, nowMs);
+        } else {
+            failOperation(operation, Status.UNAVAILABLE, OVERTAKEN_CAUSE);
         }
     }
 

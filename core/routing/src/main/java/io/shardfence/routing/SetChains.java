@@ -14,6 +14,7 @@ final class SetChains {
     static final class Chain {
         private long firstSequence;
         private long lastSequence;
+        private long maxAppliedSequence;
         private int pendingCount;
         private @Nullable PendingOperation lastAccepted;
     }
@@ -25,6 +26,22 @@ final class SetChains {
 
     static boolean hasSuccessor(PendingOperation operation) {
         return operation.chain != null && operation.chain.lastSequence > operation.sequence;
+    }
+
+    /** Returns the sequence of the latest started SET of the chain, or 0 if there is no chain. */
+    static long getLastSequence(PendingOperation operation) {
+        return operation.chain == null ? 0 : operation.chain.lastSequence;
+    }
+
+    /** Returns whether a later SET of the chain was applied, so that {@code operation} counts as applied just before it. */
+    static boolean isSuperseded(PendingOperation operation) {
+        return operation.chain != null && operation.chain.maxAppliedSequence > operation.sequence;
+    }
+
+    static void onApplied(PendingOperation operation) {
+        if (operation.chain != null) {
+            operation.chain.maxAppliedSequence = Math.max(operation.chain.maxAppliedSequence, operation.sequence);
+        }
     }
 
     static void onAccepted(PendingOperation operation) {

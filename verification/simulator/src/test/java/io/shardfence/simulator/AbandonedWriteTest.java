@@ -167,6 +167,28 @@ class AbandonedWriteTest {
         assertThat(results).noneMatch(DataResult::isFailure);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelineOfAbandonedSetsSurvivesALostAttemptButNotALaterWrite(boolean hasLaterWrite) {
+        Caller caller = abandonCaller(router);
+        if (hasLaterWrite) {
+            expectNextWriteToSurvive(otherRouter);
+        }
+        ByteString firstValue = ByteString.copyFromUtf8("first");
+        network.addFilter((sender, receiver, lane, message) -> message.getDataRequest().getOperationsList().stream()
+                .noneMatch(attempt -> attempt.getValue().equals(firstValue) && attempt.getAttempt() == 1));
+        List<DataResult> firstResults = new ArrayList<>();
+        router.client().execute(caller, OPERATION_KIND_SET, KEY, firstValue, TIMEOUT_MS, firstResults::add);
+        simulation.getScheduler().runFor(1);
+
+        Status secondStatus = runAbandonedSet(router, caller);
+        simulation.waitUntil("the first SET ends", () -> !firstResults.isEmpty());
+
+        assertThat(List.of(firstResults.get(0).status(), secondStatus))
+                .isEqualTo(hasLaterWrite ? List.of(Status.UNKNOWN, Status.UNAVAILABLE) : List.of(Status.OK, Status.OK));
+        assertThat(runOperation(router, OPERATION_KIND_GET, TIMEOUT_MS).value()).isEqualTo(hasLaterWrite ? VALUE : KEY);
+    }
+
     private Caller abandonCaller(SimulatedClient client) {
         client.client().refreshServerTimes();
         simulation.getScheduler().runFor(100);
