@@ -8,13 +8,13 @@ import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,14 +23,12 @@ import picocli.CommandLine.Parameters;
         description = {
             "Stop, run a command, confirm that the hold was unbroken, and start again.",
             "The command gets SHARDFENCE_CLUSTER and SHARDFENCE_STOP_ID. The exit code is the command's, unless the"
-                    + " hold was broken (3) or the outcome of the stop or start is unknown (75)."
+                    + " hold was broken or a group's members changed (3), or the outcome of the stop or start is unknown (75)."
         },
         showEndOfOptionsDelimiterInUsageHelp = true)
 public final class HoldWhileCommand extends ClusterCommand {
     /** Not the default name, or a plain start in another script could release this hold instead of its own. */
     private static final String HOLD_NAME = "hold-while";
-
-    private static final long TERMINATION_TIMEOUT_S = 10;
 
     @Mixin
     private StopOptions options;
@@ -40,23 +38,27 @@ public final class HoldWhileCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
-        StopCommand stop = options.createStop(HOLD_NAME);
+        StopCommand stop =
+                options.createStop(HOLD_NAME).toBuilder().setWaitCleanup(true).build();
         String stopId = CommandIds.generateId(HOLD_NAME);
         printNotice("id: " + stopId);
         String releaseCommand = formatCommand(HoldText.formatReleaseArguments(stopId));
         try (SignalGuard unused = new SignalGuard();
                 OwnHold hold = new OwnHold(admin, stopId, stop, releaseCommand, this::printNotice)) {
             hold.placeHold();
+            StatusReply statusBefore = admin.getStatus();
             int exitCode = runChild(stopId);
+            boolean areMembersUnchanged = checkMembers(statusBefore, admin.getStatus());
             boolean isUnbroken = releaseHold(hold);
             if (isJson()) {
                 Map<String, Object> result = new LinkedHashMap<>();
                 result.put("id", stopId);
                 result.put("hold_unbroken", isUnbroken);
+                result.put("members_unchanged", areMembersUnchanged);
                 result.put("exit_code", exitCode);
                 printResult(result, () -> "");
             }
-            return isUnbroken ? exitCode : ExitCodes.REFUSED;
+            return isUnbroken && areMembersUnchanged ? exitCode : ExitCodes.REFUSED;
         }
     }
 
@@ -68,18 +70,17 @@ public final class HoldWhileCommand extends ClusterCommand {
         builder.environment()
                 .put(ClusterOption.ENVIRONMENT_VARIABLE, getClusterFile().path().toString());
         builder.environment().put("SHARDFENCE_STOP_ID", stopId);
-        Process child = builder.start();
-        try {
-            return child.waitFor();
-        } catch (InterruptedException e) {
-            // The command must not go on taking snapshots once the hold is released.
-            child.descendants().forEach(ProcessHandle::destroy);
-            child.destroy();
-            if (!child.waitFor(TERMINATION_TIMEOUT_S, TimeUnit.SECONDS)) {
-                child.destroyForcibly();
-            }
-            throw e;
+        return ProcessTree.runCommand(builder, this::printNotice);
+    }
+
+    /** Returns whether every group had the same members from {@code before} to {@code after}. */
+    private boolean checkMembers(StatusReply before, StatusReply after) {
+        if (before.getChangingGroupCount() == 0 && after.getMembershipVersion() <= before.getTopologyVersion()) {
+            return true;
         }
+        printNotice("Discard the command's volume snapshots: nodes or replicas were being added, removed or repaired,"
+                + " so the volumes may not fit together. Repeat the command once `health` exits 0.");
+        return false;
     }
 
     /** Returns whether the hold was in place until now. */

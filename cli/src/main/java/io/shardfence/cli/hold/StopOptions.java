@@ -15,7 +15,10 @@ final class StopOptions {
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why; `status` and `audit` show it.")
     private String reason = "";
 
-    @Option(names = "--wait-cleanup", description = "Also wait until every shard has dropped the aborted moves.")
+    @Option(
+            names = "--wait-cleanup",
+            description =
+                    "Also wait until every shard has dropped the aborted moves, and paused or ended its optional replica move.")
     private boolean waitCleanup;
 
     StopCommand createStop(String defaultHold) {

@@ -25,7 +25,7 @@ final class MembershipDriver {
     /** Returns whether another tick is needed. */
     boolean onTick() {
         MembershipTarget target = group.getTarget();
-        if (target.voters().isEmpty() || group.hasTargetMembers()) {
+        if (target.voters().isEmpty() || group.hasTargetMembers() || group.isMembershipPaused()) {
             return false;
         }
         // A change before this term's first commit could compete with an uncommitted change of an earlier leader.
@@ -35,9 +35,7 @@ final class MembershipDriver {
                 && group.getVoters().contains(host.nodeId)) {
             RaftMembership latest = group.log.memberships.getLatest();
             if (target.isInEffect(latest)) {
-                if (Quorums.hasQuorum(group.getVoters(), leader::hasAppliedMembership)) {
-                    repeatMembership();
-                }
+                repeatMembership();
             } else if (!target.isSupersededBy(latest)) {
                 proposeNextChange(group.getVoters(), target.voters());
             }
@@ -48,12 +46,16 @@ final class MembershipDriver {
     /**
      * A commit index is not durable, but an entry is. This one proves after any restart that the last change committed, so
      * that no recovery waits for a removed voter, which may delete its replica from then on.
+     * It also records the target's version, so that a pause binds a later leader that has only an older target.
      */
     private void repeatMembership() {
-        long version = Math.max(
-                group.getTarget().version(), group.log.memberships.getLatest().getTargetVersion());
-        leader.appendMembership(
-                RaftMembership.newBuilder().addAllVoters(group.getVoters()).setTargetVersion(version));
+        if (Quorums.hasQuorum(group.getVoters(), leader::hasAppliedMembership)) {
+            RaftMembership latest = group.log.memberships.getLatest();
+            leader.appendMembership(RaftMembership.newBuilder()
+                    .addAllVoters(latest.getVotersList())
+                    .addAllLearners(latest.getLearnersList())
+                    .setTargetVersion(Math.max(group.getTarget().version(), latest.getTargetVersion())));
+        }
     }
 
     private void proposeNextChange(List<Integer> voters, List<Integer> targets) {
@@ -61,8 +63,16 @@ final class MembershipDriver {
         List<Integer> presentLearners = group.log.memberships.getLatest().getLearnersList();
         if (!new TreeSet<>(learners).equals(new TreeSet<>(presentLearners))) {
             proposeMembership(voters, learners);
-        } else if (voters.size() <= new TreeSet<>(targets).size() || !removeVoter(voters, targets, learners)) {
+            return;
+        }
+        boolean hasSurplusVoter = voters.size() > new TreeSet<>(targets).size();
+        if (hasSurplusVoter && removeVoter(voters, targets, learners)) {
+            return;
+        }
+        if (!group.getTarget().paused()) {
             promoteLearner(voters, learners);
+        } else if (!hasSurplusVoter) {
+            repeatMembership();
         }
     }
 

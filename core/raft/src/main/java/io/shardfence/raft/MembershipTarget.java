@@ -3,9 +3,12 @@ package io.shardfence.raft;
 import io.shardfence.protocol.wire.RaftMembership;
 import java.util.List;
 
-/** The voters that a group must converge to. They come from outside its log, and {@code version} orders them. */
-record MembershipTarget(List<Integer> voters, int preferredLeader, long version) {
-    static final MembershipTarget NONE = new MembershipTarget(List.of(), 0, 0);
+/**
+ * The voters that a group must converge to. They come from outside its log, and {@code version} orders them. While
+ * {@code paused}, no learner is promoted.
+ */
+record MembershipTarget(List<Integer> voters, int preferredLeader, long version, boolean paused) {
+    static final MembershipTarget NONE = new MembershipTarget(List.of(), 0, 0, false);
 
     boolean isInEffect(RaftMembership membership) {
         return !voters.isEmpty()

@@ -189,8 +189,8 @@ final class RaftGroup implements Replica {
     }
 
     @Override
-    public void setTargetMembers(List<Integer> voters, int preferredLeader, long version) {
-        MembershipTarget newTarget = new MembershipTarget(List.copyOf(voters), preferredLeader, version);
+    public void setTargetMembers(List<Integer> voters, int preferredLeader, long version, boolean paused) {
+        MembershipTarget newTarget = new MembershipTarget(List.copyOf(voters), preferredLeader, version, paused);
         if (!newTarget.equals(target)) {
             target = newTarget;
             requestFlush();
@@ -200,6 +200,15 @@ final class RaftGroup implements Replica {
     @Override
     public boolean hasTargetMembers() {
         return isMembershipCommitted() && target.isConfirmedBy(log.memberships.getLatest());
+    }
+
+    @Override
+    public boolean isMembershipPaused() {
+        RaftMembership latest = log.memberships.getLatest();
+        return target.paused()
+                && isMembershipCommitted()
+                && latest.getTargetVersion() == target.version()
+                && !latest.getChanged();
     }
 
     MembershipTarget getTarget() {

@@ -50,7 +50,15 @@ public interface Replica {
      * As above, for a target that does not derive from the group's own log, and may therefore be outdated. Once the log
      * holds a membership for some {@code version}, a target with a lower one causes no change.
      */
-    void setTargetMembers(List<Integer> voters, int preferredLeader, long version);
+    default void setTargetMembers(List<Integer> voters, int preferredLeader, long version) {
+        setTargetMembers(voters, preferredLeader, version, false);
+    }
+
+    /** As above. If {@code paused}, the change stops before the promotion of a learner. */
+    void setTargetMembers(List<Integer> voters, int preferredLeader, long version, boolean paused);
+
+    /** Returns whether the target is paused, and no leader can change a member without a newer target. */
+    boolean isMembershipPaused();
 
     /** Returns whether the members are exactly the target voters for good, so that removed replicas may be deleted. */
     boolean hasTargetMembers();

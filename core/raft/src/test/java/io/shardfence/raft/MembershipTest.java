@@ -11,6 +11,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
+    @Test
+    void loggedPauseBindsALeaderWithAnOlderTarget() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        TestNode firstLeader = cluster.waitForLeader();
+        List<Integer> targets = List.of(1, 2, 3, 4);
+        cluster.setTargetVoters(GROUP, targets);
+        for (int node = 1; node <= 3; node++) {
+            cluster.getReplica(node).setTargetMembers(targets, 0, 1);
+        }
+        RaftGroup firstReplica = firstLeader.getReplica(GROUP);
+        firstReplica.setTargetMembers(targets, 0, 2, true);
+        cluster.waitUntil(firstReplica::isMembershipPaused);
+
+        cluster.waitUntil(firstReplica::stepDown);
+        cluster.scheduler.runFor(10_000);
+
+        RaftGroup successor = cluster.waitForLeader().getReplica(GROUP);
+        assertThat(successor).isNotSameAs(firstReplica);
+        assertThat(successor.getVoters()).containsExactlyInAnyOrder(1, 2, 3);
+        successor.setTargetMembers(targets, 0, 3);
+        cluster.waitUntil(successor::hasTargetMembers);
+    }
+
     private static final int GROUP = TestCluster.GROUP;
 
     @Test

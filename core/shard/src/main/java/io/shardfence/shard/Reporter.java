@@ -32,6 +32,7 @@ final class Reporter {
     private long nextBroadcastMs = Long.MIN_VALUE;
     private long broadcastByteCount;
     private long targetTopologyVersion = -1;
+    private List<Integer> previousReplicas = List.of();
 
     Reporter(ServerContext server, ShardState state, Replica replica, LongFunction<@Nullable CopySender> senders) {
         this.server = server;
@@ -51,9 +52,10 @@ final class Reporter {
         report.request();
     }
 
-    /** Records the version of the topology from which the replica has its target members. */
-    void setTargetTopologyVersion(long version) {
-        targetTopologyVersion = version;
+    /** Records the version of the topology from which the replica has its target members, and the members before them. */
+    void setTarget(long topologyVersion, List<Integer> previousMembers) {
+        targetTopologyVersion = topologyVersion;
+        previousReplicas = previousMembers;
     }
 
     void countOperation(Operation operation) {
@@ -90,6 +92,8 @@ final class Reporter {
                     .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion);
+            } else if (replica.isMembershipPaused() && previousReplicas.containsAll(replica.getVoters())) {
+                builder.setPausedTopologyVersion(targetTopologyVersion);
             }
         } else if (state.isInitialized()) {
             coordinators = List.of(state.getFence().getCoordinatorNode());

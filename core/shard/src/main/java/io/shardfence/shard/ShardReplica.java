@@ -310,8 +310,11 @@ final class ShardReplica implements StateMachine {
         // Only a change in progress is versioned, so that a new topology does not cost every shard a log entry.
         boolean isChanging = Topologies.isChangingReplicas(info);
         replica.setTargetMembers(
-                info.getTargetReplicasList(), info.getTargetReplicas(0), isChanging ? topologyVersion : 0);
-        reporter.setTargetTopologyVersion(topologyVersion);
+                info.getTargetReplicasList(),
+                info.getTargetReplicas(0),
+                isChanging ? topologyVersion : 0,
+                info.getChangePaused());
+        reporter.setTarget(topologyVersion, Topologies.getPreviousReplicas(info));
     }
 
     ShardView getView() {

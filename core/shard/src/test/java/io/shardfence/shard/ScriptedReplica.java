@@ -88,7 +88,12 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
-    public void setTargetMembers(List<Integer> voters, int preferredLeader, long version) {}
+    public void setTargetMembers(List<Integer> voters, int preferredLeader, long version, boolean paused) {}
+
+    @Override
+    public boolean isMembershipPaused() {
+        return false;
+    }
 
     @Override
     public boolean areAllVotersUsable() {

@@ -57,6 +57,7 @@ enum Bounds {
     SILENT_RECIPIENT(TABLES, "missedFileCount = 1; silenceCount = 1; writeCount = 1; compactsLog = true"),
     FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
+    HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),

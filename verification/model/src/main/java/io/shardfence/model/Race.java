@@ -130,6 +130,14 @@ public enum Race implements KnownRace {
             Bounds.TWO_SPLITS,
             "RetriedWriteAppliesOnce",
             "A write record travels only with the first half of its chunk."),
+    PAUSE_ALLOWS_PROMOTION(Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A paused replica move promotes its learner."),
+    UNLOGGED_PAUSE(Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A shard reports a pause that is not in its log."),
+    MOVE_BEGINS_UNDER_HOLD(
+            Bounds.HELD_REPLICA_MOVE,
+            "HoldKeepsMembers",
+            "A replica move that was proposed before a stop begins after it."),
+    CLEANUP_IGNORES_MEMBERS(
+            Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A stop's cleanup does not wait for replica moves."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
     UNVERSIONED_BEGIN(

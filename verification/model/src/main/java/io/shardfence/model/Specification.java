@@ -13,6 +13,7 @@ enum Specification {
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     ROLLBACK("rollback.pml", "ACTIONS 4"),
+    PAUSE("pause.pml", "VOTERS 2"),
     CUT("cut.pml", "ATTEMPTS 2"),
     HISTORY("history.pml", "MAX_INDEX 5"),
     SPLIT("split.pml", "MOVES 3"),

@@ -16,6 +16,7 @@ final class Workspace implements AutoCloseable {
             "coordinator.pml",
             "explore.pml",
             "membership.pml",
+            "pause.pml",
             "rebuild.pml",
             "tables.pml",
             "network.pml",

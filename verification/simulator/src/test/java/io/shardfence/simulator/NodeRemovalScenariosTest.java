@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -58,6 +60,58 @@ class NodeRemovalScenariosTest {
                 .isEqualTo(hasLeft ? JobState.JOB_STATE_COMMITTED : JobState.JOB_STATE_ABORTED);
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, List.of()));
         simulation.checkHistory();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void noVoterOrReplicaChangesAfterAStopThatWaitsForTheCleanup(int seed) {
+        Random random = new Random(seed);
+        Simulation simulation =
+                new Simulation(seed, ClusterShape.createStopped(4, 4, 16, 4, 8), RuleSet.PRODUCTION, KEY_COUNT);
+        simulation.startCluster();
+        SimulatedCluster cluster = simulation.getCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        String server = cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0))
+                .getInfo()
+                .getName();
+        simulation.requireOutcome(
+                Commands.createNodeChange(
+                        "remove", ChangeNodeCommand.newBuilder().setRemove(server)),
+                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "a replica move begins",
+                () -> cluster.getTopology().getShardsList().stream().anyMatch(Topologies::isChangingReplicas));
+        simulation.getScheduler().runFor(Draws.drawLogUniform(random, 1, 1_000));
+
+        simulation.requireOutcome(Commands.createStop("stop", "default", true), OUTCOME_STATUS_OK);
+        List<String> expectedMembers = describeMembers(cluster);
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(describeMembers(cluster)).isEqualTo(expectedMembers);
+        assertThat(simulation.readStatus().getChangingGroupCount()).isZero();
+        simulation.requireOutcome(Commands.createStart("second-start"), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "the removal commits",
+                () -> cluster.getTopology().getNodesList().stream()
+                        .noneMatch(node -> node.getName().equals(server)));
+    }
+
+    /** Returns each shard's replicas by the topology, and the new ones among them that its leader counts as voters. */
+    private static List<String> describeMembers(SimulatedCluster cluster) {
+        return cluster.getTopology().getShardsList().stream()
+                .map(shard -> shard.getReplicasList() + " "
+                        + cluster.getMembers().stream()
+                                .filter(node -> !node.isCoordinator())
+                                .flatMap(node -> node.getRaftHost().describeLedGroups().stream())
+                                .filter(group -> group.getGroup() == shard.getId())
+                                .flatMap(group -> group.getMembersList().stream())
+                                .filter(member -> member.getVoter()
+                                        && !Topologies.getPreviousReplicas(shard)
+                                                .contains(member.getNode()))
+                                .map(MemberHealth::getNode)
+                                .toList())
+                .toList();
     }
 
     static IntStream listSeeds() {

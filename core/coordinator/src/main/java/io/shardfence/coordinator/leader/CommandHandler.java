@@ -12,8 +12,11 @@ import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,13 +91,25 @@ final class CommandHandler {
         if (cleaningCalls.isEmpty()) {
             return;
         }
+        boolean hasAcknowledgedCleanup = false;
+        for (Cleanup cleanup : cleaningCalls.values()) {
+            Int2LongLinkedOpenHashMap sequences = cleanup.sequencesByShard();
+            if (sequences.containsKey(shard) && directives.getAcknowledgedSequence(shard) >= sequences.get(shard)) {
+                sequences.remove(shard);
+                hasAcknowledgedCleanup |= sequences.isEmpty();
+            }
+        }
+        if (hasAcknowledgedCleanup) {
+            answerCleanedCalls();
+        }
+    }
+
+    void answerCleanedCalls() {
+        boolean areReplicasSettled =
+                cleaningCalls.keySet().stream().noneMatch(this::awaitsReplicas) || areReplicasSettled();
         for (AdminCall call : List.copyOf(cleaningCalls.keySet())) {
             Cleanup cleanup = Objects.requireNonNull(cleaningCalls.get(call));
-            if (directives.getAcknowledgedSequence(shard)
-                    >= cleanup.sequencesByShard().get(shard)) {
-                cleanup.sequencesByShard().remove(shard);
-            }
-            if (cleanup.sequencesByShard().isEmpty()) {
+            if (cleanup.sequencesByShard().isEmpty() && (areReplicasSettled || !awaitsReplicas(call))) {
                 cleaningCalls.remove(call);
                 call.reply(AdminReply.newBuilder().setCommand(createReply(call, cleanup.replayed())));
             }
@@ -106,13 +121,17 @@ final class CommandHandler {
     Outcome abandonCall(AdminCall call) {
         Cleanup cleanup = cleaningCalls.remove(call);
         if (cleanup != null) {
-            Outcome.Builder outcome =
-                    Outcomes.createRetryable("waiting for shards to acknowledge their current lists").toBuilder();
-            cleanup.sequencesByShard()
-                    .keySet()
-                    .intStream()
-                    .limit(MAX_CLEANUP_BLOCKER_COUNT)
-                    .forEach(shard -> outcome.addBlockers(Blocker.newBuilder().addShards(shard)));
+            boolean awaitsLists = !cleanup.sequencesByShard().isEmpty();
+            Outcome.Builder outcome = Outcomes.createRetryable(
+                    awaitsLists
+                            ? "waiting for shards to acknowledge their current lists"
+                            : "waiting for shards to pause or end their replica moves")
+                    .toBuilder();
+            (awaitsLists ? cleanup.sequencesByShard().keySet() : listUnsettledShards())
+                    .stream()
+                            .limit(MAX_CLEANUP_BLOCKER_COUNT)
+                            .forEach(shard ->
+                                    outcome.addBlockers(Blocker.newBuilder().addShards(shard)));
             return outcome.build();
         }
         if (drainingCalls.remove(call) == null) {
@@ -186,7 +205,7 @@ final class CommandHandler {
         }
     }
 
-    /** Returns whether the call now waits for shards to acknowledge their lists. */
+    /** Returns whether the call now waits for shards to acknowledge their lists, or to settle their replicas. */
     private boolean beginCleanup(AdminCall call, CommandReply reply) {
         Command command = call.getRequest().getCommand();
         boolean waits = switch (command.getKindCase()) {
@@ -200,10 +219,38 @@ final class CommandHandler {
             return false;
         }
         Int2LongLinkedOpenHashMap sequences = directives.collectUnacknowledged();
-        if (!sequences.isEmpty()) {
-            cleaningCalls.put(call, new Cleanup(reply.getReplayed(), sequences));
+        if (sequences.isEmpty() && (!awaitsReplicas(call) || areReplicasSettled())) {
+            return false;
         }
-        return !sequences.isEmpty();
+        cleaningCalls.put(call, new Cleanup(reply.getReplayed(), sequences));
+        return true;
+    }
+
+    private boolean awaitsReplicas(AdminCall call) {
+        return call.getRequest().getCommand().hasStop() && context.state().holds.hasHold(getId(call));
+    }
+
+    /** A server deletes the replicas that it has lost only when it receives the topology. */
+    private boolean areReplicasSettled() {
+        return listUnsettledShards().isEmpty()
+                && context.state().getTopology().getNodesList().stream()
+                        .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER
+                                && context.liveness().isWorking(node.getId()))
+                        .allMatch(node -> context.liveness()
+                                        .getRecentHeartbeat(node.getId())
+                                        .getTopologyVersion()
+                                >= context.state().membership.getMembershipVersion());
+    }
+
+    /** Returns the shards with an optional replica move that can still advance. */
+    private List<Integer> listUnsettledShards() {
+        Topology topology = context.state().getTopology();
+        ReplicaMoveSupervisor supervisor =
+                new ReplicaMoveSupervisor(context, ServerStates.classifyServers(context, topology));
+        return topology.getShardsList().stream()
+                .filter(shard -> !supervisor.isSettled(shard))
+                .map(ShardInfo::getId)
+                .toList();
     }
 
     /** The applied state is at least as recent as the call's own log entry, so the reply is linearizable. */

@@ -231,6 +231,7 @@ public final class Leader implements StateListener {
         keptCopies.enforceBudget(moves::getTracked);
         stalls.onTick();
         holdExpiry.onTick();
+        commands.answerCleanedCalls();
         proposer.logTimeIfNeeded();
         directives.onTick();
         proposer.flushActions();

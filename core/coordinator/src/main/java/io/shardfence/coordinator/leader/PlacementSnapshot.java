@@ -42,7 +42,8 @@ record PlacementSnapshot(
                         .map(NodeInfo::getId)
                         .collect(Collectors.toCollection(TreeSet::new)),
                 topology.getShardsList().stream()
-                        .filter(shard -> context.reports().getLeaderNode(shard.getId()) != 0)
+                        .filter(shard ->
+                                context.reports().getLeaderNode(shard.getId()) != 0 && !shard.getChangePaused())
                         .flatMap(shard -> listReceivingServers(context, shard, servers))
                         .toList(),
                 IntStream.range(0, topology.getShardsCount())

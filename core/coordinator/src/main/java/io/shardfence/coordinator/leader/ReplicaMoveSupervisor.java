@@ -25,7 +25,12 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
             return Optional.of(shard.toBuilder().clearPlannedMove().build());
         }
         Verdict verdict = Topologies.isChangingReplicas(shard) ? judgeChange(shard) : Verdict.CONTINUE;
-        if (verdict == Verdict.CANCEL || (verdict == Verdict.PAUSE && !hasProgress(shard))) {
+        // Whether to pause or to cancel is decided once, because a pause itself discards the files in transfer.
+        boolean beginsPause = verdict == Verdict.PAUSE && !shard.getChangePaused();
+        if (beginsPause && context.liveness().findGroupHealth(shard.getId()) == null) {
+            return Optional.empty();
+        }
+        if (verdict == Verdict.CANCEL || (beginsPause && hasReceivedNothing(shard))) {
             return Optional.of(cancelChange(shard));
         }
         return shard.getChangePaused() == (verdict == Verdict.PAUSE)
@@ -33,6 +38,18 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
                 : Optional.of(shard.toBuilder()
                         .setChangePaused(verdict == Verdict.PAUSE)
                         .build());
+    }
+
+    /** Returns whether, under a hold, the members of {@code shard} can change only by a repair. */
+    boolean isSettled(ShardInfo shard) {
+        if (!Topologies.isChangingReplicas(shard)) {
+            return true;
+        }
+        if (shard.getChangePaused()) {
+            return context.reports().getPausedVersion(shard.getId())
+                    >= context.state().membership.getPlacementVersion(shard.getId());
+        }
+        return !Topologies.listReplacedReplicas(shard).isEmpty() && isRepair(shard);
     }
 
     private ShardInfo cancelChange(ShardInfo shard) {
@@ -66,38 +83,42 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
     private Verdict judgeChange(ShardInfo shard) {
         List<Integer> replaced = Topologies.listReplacedReplicas(shard);
         if (replaced.isEmpty()
-                || replaced.stream()
-                        .anyMatch(server -> !context.liveness().isAlive(server) || servers.needsReplacement(server))
-                || !hasOnlyPreviousVoters(shard)) {
+                || replaced.stream().anyMatch(servers::needsReplacement)
+                || context.listNewMembers(shard).anyMatch(MemberHealth::getVoter)) {
             return Verdict.CONTINUE;
         }
-        if (shard.getTargetReplicasList().stream().anyMatch(servers::needsReplacement)) {
+        if (replaced.stream().allMatch(context.liveness()::isAlive)
+                && hasUsablePreviousVoters(shard)
+                && (isRepair(shard) || shard.getTargetReplicasList().stream().anyMatch(servers::needsReplacement))) {
             return Verdict.CANCEL;
         }
         // A leaving server that needs no replacement now belongs to a paused removal.
-        if (replaced.stream()
-                .anyMatch(server -> context.state().membership.getNode(server).getLeaving())) {
-            return Verdict.PAUSE;
-        }
-        if (!shard.getRebalancing()) {
-            return Verdict.CANCEL;
-        }
-        return context.state().holds.isHeld() ? Verdict.PAUSE : Verdict.CONTINUE;
+        boolean isBarred = context.state().holds.isHeld() || replaced.stream().anyMatch(this::isLeaving);
+        return isBarred && !isRepair(shard) ? Verdict.PAUSE : Verdict.CONTINUE;
     }
 
-    /** Returns whether every previous member is still a usable voter, and no new member has become a voter. */
-    private boolean hasOnlyPreviousVoters(ShardInfo shard) {
-        return context.listNewMembers(shard).noneMatch(MemberHealth::getVoter)
-                && Topologies.getPreviousReplicas(shard).stream()
-                        .map(node -> context.liveness().getMemberHealth(shard.getId(), node))
-                        .allMatch(
-                                member -> member.getVoter() && member.getState() == ReplicaState.REPLICA_STATE_USABLE);
+    /** The replacement of a lost member can begin only after the change in progress, which is then part of the repair. */
+    private boolean isRepair(ShardInfo shard) {
+        return Topologies.getPreviousReplicas(shard).stream().anyMatch(servers.lost()::contains)
+                || !(shard.getRebalancing()
+                        || Topologies.listReplacedReplicas(shard).stream().allMatch(this::isLeaving));
     }
 
-    private boolean hasProgress(ShardInfo shard) {
+    private boolean isLeaving(int server) {
+        return context.state().membership.getNode(server).getLeaving();
+    }
+
+    private boolean hasUsablePreviousVoters(ShardInfo shard) {
+        return Topologies.getPreviousReplicas(shard).stream()
+                .map(node -> context.liveness().getMemberHealth(shard.getId(), node))
+                .allMatch(member -> member.getVoter() && member.getState() == ReplicaState.REPLICA_STATE_USABLE);
+    }
+
+    /** A new member that is unreachable or recovering may hold any part of its rows. */
+    private boolean hasReceivedNothing(ShardInfo shard) {
         return context.listNewMembers(shard)
-                .anyMatch(member -> member.getRebuild().getReceivedByteCount() > 0
-                        || member.getState() == ReplicaState.REPLICA_STATE_USABLE
-                        || member.getState() == ReplicaState.REPLICA_STATE_LAGGING);
+                .allMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_UNSPECIFIED
+                        || (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
+                                && member.getRebuild().getReceivedByteCount() == 0));
     }
 }

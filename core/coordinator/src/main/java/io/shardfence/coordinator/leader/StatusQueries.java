@@ -7,6 +7,7 @@ import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Hold;
@@ -88,6 +89,9 @@ record StatusQueries(
         status.setMovesCommitted(state.getMovesCommitted())
                 .setBytesMoved(state.getBytesMoved())
                 .setBalanced(balanced)
+                .setTopologyVersion(topology.getVersion())
+                .setMembershipVersion(state.membership.getMembershipVersion())
+                .setChangingGroupCount(countChangingGroups(topology))
                 .addAllActiveJobs(
                         state.getActiveJobs().stream().map(jobs::describeJob).toList())
                 .addAllWaitingGroups(context.liveness().describeWaitingGroups(MAX_WAITING_GROUP_COUNT))
@@ -301,5 +305,13 @@ record StatusQueries(
             case SLOW_RESOURCE_DISK -> status.addSlowDiskNodes(node.getName());
             case SLOW_RESOURCE_NONE, UNRECOGNIZED -> {}
         }
+    }
+
+    private int countChangingGroups(Topology topology) {
+        long shardCount = topology.getShardsList().stream()
+                .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
+                        || (Topologies.isChangingReplicas(shard) && !shard.getChangePaused()))
+                .count();
+        return (int) shardCount + (context.replica().hasTargetMembers() ? 0 : 1);
     }
 }

@@ -39,7 +39,9 @@ final class TopologyDriver {
                 + Math.max(
                         MIN_INTERVAL_MS,
                         (long) topology.getNodesCount() * topology.getShardsCount() / SHARD_RECORDS_SENT_PER_MS);
-        UpdateTopology.Builder update = UpdateTopology.newBuilder().setExpectedVersion(topology.getVersion());
+        UpdateTopology.Builder update = UpdateTopology.newBuilder()
+                .setExpectedVersion(topology.getVersion())
+                .setExpectsNoHold(!context.state().holds.isHeld());
         ServerStates servers = ServerStates.classifyServers(context, topology);
         ReplicaMoveSupervisor supervisor = new ReplicaMoveSupervisor(context, servers);
         topology.getShardsList()

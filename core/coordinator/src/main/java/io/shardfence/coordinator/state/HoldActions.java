@@ -90,7 +90,7 @@ public final class HoldActions {
         return List.copyOf(holdsByStopId.values());
     }
 
-    boolean hasHold(String stopId) {
+    public boolean hasHold(String stopId) {
         return holdsByStopId.containsKey(stopId);
     }
 

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, the shards and the placement of their replicas. */
@@ -28,11 +29,13 @@ public final class Membership {
     private Topology topology;
     private List<Integer> activeShards = List.of();
     private int lastNodeId;
+    private long membershipVersion;
 
     Membership(CoordinatorCheckpoint checkpoint) {
         topology = checkpoint.getTopology();
         placementVersions = new ArrayList<>(checkpoint.getPlacementVersionsList());
         lastNodeId = checkpoint.getLastNodeId();
+        membershipVersion = checkpoint.getMembershipVersion();
         indexTopology();
     }
 
@@ -40,6 +43,7 @@ public final class Membership {
         checkpoint
                 .setTopology(topology)
                 .addAllPlacementVersions(placementVersions)
+                .setMembershipVersion(membershipVersion)
                 .setLastNodeId(lastNodeId);
     }
 
@@ -55,9 +59,14 @@ public final class Membership {
         return activeShards;
     }
 
-    /** Returns the topology version at which the set of the shard's target replicas last changed. */
+    /** Returns the topology version at which the set of the shard's target replicas last changed, or its change was paused. */
     public long getPlacementVersion(int shard) {
         return placementVersions.get(shard);
+    }
+
+    /** See {@code StatusReply.membership_version}. */
+    public long getMembershipVersion() {
+        return membershipVersion;
     }
 
     public @Nullable NodeInfo findNode(int id) {
@@ -118,8 +127,9 @@ public final class Membership {
             next.clearDiskSizes().addAllDiskSizes(update.getDiskSizesList());
         }
         for (ShardInfo shard : update.getShardsList()) {
-            if (!shard.getTargetReplicasList()
-                    .containsAll(topology.getShards(shard.getId()).getTargetReplicasList())) {
+            ShardInfo previous = topology.getShards(shard.getId());
+            if (!shard.getTargetReplicasList().containsAll(previous.getTargetReplicasList())
+                    || (shard.getChangePaused() && !previous.getChangePaused())) {
                 placementVersions.set(shard.getId(), topology.getVersion() + 1);
             }
             next.setShards(shard.getId(), shard);
@@ -183,8 +193,34 @@ public final class Membership {
     }
 
     void publishTopology(Topology.Builder next) {
+        Topology previous = topology;
         topology = next.setVersion(topology.getVersion() + 1).build();
         indexTopology();
+        if (!hasSameMembers(previous, topology)) {
+            membershipVersion = topology.getVersion();
+        }
+    }
+
+    private static boolean hasSameMembers(Topology first, Topology second) {
+        return first.getShardsCount() == second.getShardsCount()
+                && first.getNodesCount() == second.getNodesCount()
+                && IntStream.range(0, first.getNodesCount())
+                        .allMatch(index -> hasSameMembership(first.getNodes(index), second.getNodes(index)))
+                && IntStream.range(0, first.getShardsCount())
+                        .allMatch(shard -> hasSameMembers(first.getShards(shard), second.getShards(shard)));
+    }
+
+    /** A leaving server is a member until its replicas have moved, but a leaving coordinator's group changes at once. */
+    private static boolean hasSameMembership(NodeInfo first, NodeInfo second) {
+        return first.getId() == second.getId()
+                && (first.getRole() == NodeRole.NODE_ROLE_SERVER || first.getLeaving() == second.getLeaving());
+    }
+
+    private static boolean hasSameMembers(ShardInfo first, ShardInfo second) {
+        return first.getChangePaused() == second.getChangePaused()
+                && first.getReplicasCount() == second.getReplicasCount()
+                && first.getReplicasList().containsAll(second.getReplicasList())
+                && first.getTargetReplicasList().containsAll(second.getTargetReplicasList());
     }
 
     private void indexTopology() {

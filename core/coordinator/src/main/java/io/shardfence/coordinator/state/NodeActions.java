@@ -86,7 +86,9 @@ public final class NodeActions {
                 .toList();
         boolean isAllowed =
                 removedNodes.stream().allMatch(node -> lostServers.contains(node.getId()) || canContinueRemoval(node));
-        if (!isAllowed || !state.membership.updateTopology(update)) {
+        if (!isAllowed
+                || (update.getExpectsNoHold() && state.holds.isHeld())
+                || !state.membership.updateTopology(update)) {
             return false;
         }
         removedNodes.forEach(node -> state.jobs.listRemovals(node.getName()).forEach(this::commitRemoval));

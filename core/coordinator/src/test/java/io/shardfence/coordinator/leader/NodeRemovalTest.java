@@ -6,12 +6,18 @@ import static io.shardfence.coordinator.fixture.FullClusters.createCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.ShardInfo;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NodeRemovalTest {
@@ -42,6 +48,74 @@ class NodeRemovalTest {
         assertServerIsKept(cluster, JobState.JOB_STATE_PAUSED);
         cluster.runSuccessfully(Commands.createStart("start"));
         cluster.waitUntilCommitted("remove");
+    }
+
+    @Test
+    void pausedRemovalStaysPausedBesideAnAbsentMemberUntilThatIsLost() {
+        CoordinatorCluster cluster = createPausedRemoval();
+        ShardInfo paused = listPausedShards(cluster).get(0);
+        int member = Topologies.getPreviousReplicas(paused).stream()
+                .filter(server -> server != FIRST_SERVER)
+                .findFirst()
+                .orElseThrow();
+        long expectedVersion = cluster.getStatus().getMembershipVersion();
+
+        cluster.shards.deadServers.add(member);
+        cluster.scheduler.runFor(2 * REBUILD_DURATION_MS);
+
+        assertThat(cluster.getStatus().getMembershipVersion()).isEqualTo(expectedVersion);
+        assertThat(cluster.getView().getTopology().getShards(paused.getId()).getChangePaused())
+                .isTrue();
+        cluster.waitUntil(() -> cluster.getStatus().getMembershipVersion() > expectedVersion);
+    }
+
+    @Test
+    void pausedRemovalSurvivesARestartOfItsNewReplica() {
+        CoordinatorCluster cluster = createPausedRemoval();
+        ShardInfo paused = listPausedShards(cluster).get(0);
+
+        cluster.shards.deadServers.add(paused.getReplicas(paused.getReplicasCount() - 1));
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getView().getTopology().getShards(paused.getId()).getReplicasList())
+                .isEqualTo(paused.getReplicasList());
+    }
+
+    @Test
+    void pausedMovesLeaveTheirServerFreeForARepair() {
+        CoordinatorCluster cluster = createCluster(12, 16, 1, 0.1);
+        cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "replace", createRemoval().setNode(Specs.createNode(16, NodeRole.NODE_ROLE_SERVER))));
+        cluster.waitUntil(() -> cluster.shards.getRebuiltBytes() > 0);
+        cluster.scheduler.runFor(REBUILD_DURATION_MS / 4);
+        cluster.runSuccessfully(Commands.createStop("stop", "default", true));
+        List<ShardInfo> pausedShards = listPausedShards(cluster);
+        assertThat(pausedShards).hasSizeGreaterThanOrEqualTo(4);
+        int deadServer = IntStream.range(FIRST_SERVER, 16)
+                .filter(server -> pausedShards.stream()
+                        .noneMatch(shard -> shard.getReplicasList().contains(server)))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.shards.deadServers.add(deadServer);
+
+        cluster.waitUntil(() -> cluster.countReplicas(deadServer) == 0);
+    }
+
+    private static CoordinatorCluster createPausedRemoval() {
+        CoordinatorCluster cluster = beginSlowRemoval();
+        cluster.runSuccessfully(Commands.createSettingsUpdate(
+                "long-timeout", Settings.newBuilder().setRepairTimeoutMs(3 * REBUILD_DURATION_MS)));
+        cluster.scheduler.runFor(REBUILD_DURATION_MS / 4);
+        cluster.runSuccessfully(Commands.createStop("stop", "default", true));
+        return cluster;
+    }
+
+    private static List<ShardInfo> listPausedShards(CoordinatorCluster cluster) {
+        return cluster.getView().getTopology().getShardsList().stream()
+                .filter(ShardInfo::getChangePaused)
+                .toList();
     }
 
     @Test

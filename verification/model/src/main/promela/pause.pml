@@ -1,0 +1,102 @@
+/*
+ * A hold and one optional replica move: two voters that lead in turn, each with its own, possibly
+ * old, topology. The shard's log appears as its committed membership.
+ *
+ * The topology's versions are: no change, the move has begun, it is paused, and it is complete.
+ */
+
+#include "checks.pml"
+
+#ifndef VOTERS
+#define VOTERS 2
+#endif
+
+bool isProposalDelayed;
+
+mtype = {
+  HoldKeepsMembers,
+  PausedMoveIsAcknowledged /* reachability goal */
+};
+mtype = {
+  pause_allows_promotion, /* a pause stops only the learner's fetches */
+  unlogged_pause,         /* a leader reports a pause that its successor need not know */
+  move_begins_under_hold, /* a move that was proposed before the stop applies after it */
+  cleanup_ignores_members /* the OK does not wait for replica moves */
+};
+
+#define STEADY 0
+#define BEGUN 1
+#define PAUSED 2
+#define COMPLETE 3
+
+byte topology;
+bool isProposed, isHeld, isStopAnswered;
+byte knownTopologies[VOTERS];
+byte leader;
+byte loggedVersion;
+bool isPromoted, isPauseReported;
+
+#define ACTION(guard, effect) d_step { (guard) -> effect }
+#define target knownTopologies[leader]
+
+/* ---- Coordinator: TopologyDriver, NodeActions, CommandHandler ---- */
+
+inline UpdateTopology(version) {
+  printf("STEP UpdateTopology version=%d\n", version);
+  check(HoldKeepsMembers, !isStopAnswered);
+  topology = version
+}
+
+#define canBeginMove (isProposed && topology == STEADY && (!isHeld || HAS_RACE(move_begins_under_hold)))
+#define isSettled (topology == STEADY || topology == COMPLETE || (topology == PAUSED && isPauseReported))
+#define canAnswerStop (isHeld && !isStopAnswered && (isSettled || HAS_RACE(cleanup_ignores_members)))
+inline AnswerStop() {
+  printf("STEP AnswerStop\n");
+  markGoal(PausedMoveIsAcknowledged, topology == PAUSED);
+  isStopAnswered = true
+}
+
+/* ---- Shard: MembershipDriver, Reporter ---- */
+
+#define canPromoteLearner \
+  (!isPromoted && target >= loggedVersion && (target == BEGUN || (target == PAUSED && HAS_RACE(pause_allows_promotion))))
+inline PromoteLearner() {
+  printf("STEP PromoteLearner leader=%d\n", leader);
+  check(HoldKeepsMembers, !isStopAnswered);
+  loggedVersion = target;
+  isPromoted = true
+}
+
+#define canReportPause (target == PAUSED && !isPromoted && (loggedVersion == PAUSED || HAS_RACE(unlogged_pause)))
+
+/* ---- Drivers ---- */
+
+proctype Coordinator() {
+  do
+  :: ACTION(!isHeld && !isProposed, isProposed = true)
+  :: ACTION(canBeginMove, UpdateTopology(BEGUN))
+  :: ACTION(!isHeld && (isProposalDelayed || !isProposed || topology != STEADY), printf("STEP Stop\n"); isHeld = true)
+  :: ACTION(isHeld && topology == BEGUN, UpdateTopology(PAUSED))
+  :: ACTION(isPromoted && topology != COMPLETE, UpdateTopology(COMPLETE))
+  :: ACTION(canAnswerStop, AnswerStop())
+  od
+}
+
+proctype Voter(byte id) {
+  do
+  :: ACTION(knownTopologies[id] < topology, knownTopologies[id] = topology)
+  :: ACTION(leader != id, printf("STEP BecomeLeader node=%d\n", id); leader = id)
+  :: ACTION(leader == id && canPromoteLearner, PromoteLearner())
+  :: ACTION(leader == id && target == PAUSED && loggedVersion < PAUSED, printf("STEP RepeatMembership\n"); loggedVersion = PAUSED)
+  :: ACTION(leader == id && canReportPause, isPauseReported = true)
+  od
+}
+
+init {
+  byte index;
+  atomic {
+    CONFIGURE;
+    run Coordinator();
+    FOR_EACH(index, VOTERS) { run Voter(index) }
+  }
+}
