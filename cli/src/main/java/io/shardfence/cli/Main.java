@@ -29,6 +29,7 @@ public final class Main {
         int optionCount = arguments.contains("--") ? arguments.indexOf("--") : arguments.size();
         ErrorReporter reporter =
                 new ErrorReporter(arguments.subList(0, optionCount).contains("--json"));
+        Preloader preloader = new Preloader();
         int exitCode = commandLine
                 .setOut(out)
                 .setErr(err)
@@ -36,7 +37,10 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(120)
                 .setUsageHelpLongOptionsMaxWidth(32)
-                .setExecutionStrategy(new Preloader())
+                .setExecutionStrategy(parsed -> {
+                    requireDecodedArguments(arguments, commandLine);
+                    return preloader.execute(parsed);
+                })
                 .setParameterExceptionHandler(reporter)
                 .setExecutionExceptionHandler(reporter)
                 .execute(arguments
@@ -45,6 +49,18 @@ public final class Main {
         out.flush();
         err.flush();
         return exitCode;
+    }
+
+    /** The JVM replaces each byte that it cannot decode, so that two keys or ids would become one. */
+    private static void requireDecodedArguments(List<String> arguments, CommandLine commandLine) {
+        for (String argument : arguments) {
+            if (argument.indexOf('\uFFFD') >= 0) {
+                throw new CommandLine.ParameterException(
+                        commandLine,
+                        "argument '" + argument + "' has U+FFFD, or bytes that are not valid in the locale's encoding "
+                                + System.getProperty("native.encoding"));
+            }
+        }
     }
 
     private static PrintWriter openWriter(FileDescriptor descriptor) {

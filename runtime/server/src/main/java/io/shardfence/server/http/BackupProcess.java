@@ -11,8 +11,10 @@ import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,11 +38,18 @@ record BackupProcess(List<String> arguments) {
                     .toString();
             if (value.indexOf('\0') >= 0) {
                 throw new InvalidInputException("field '" + name + "' must not contain U+0000");
+            } else if (!name.equals("key")
+                    && !name.equals("id")
+                    && !Charset.defaultCharset().newEncoder().canEncode(value)) {
+                throw new InvalidInputException("field '" + name + "' has a character that " + Charset.defaultCharset()
+                        + ", the encoding of the node's locale, lacks");
             } else if (name.equals("repository") && !value.startsWith("/") && !value.startsWith("s3://")) {
                 throw new InvalidInputException("field 'repository' must be an absolute path or s3://bucket/prefix");
             }
             switch (name) {
                 case "id", "timeout_ms" -> {}
+                case "key" ->
+                    arguments.add("--key-base64=" + Base64.getEncoder().encodeToString(value.getBytes(UTF_8)));
                 case "max_pause_ms" -> arguments.add("--max-pause=" + value + "ms");
                 case "file" ->
                     arguments.add((operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(value));
@@ -69,7 +78,7 @@ record BackupProcess(List<String> arguments) {
                 .forEach(name -> command.add(1, "-D" + name + "=" + System.getProperty(name)));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-        builder.environment().putAll(Map.of("SHARDFENCE_CLUSTER", clusterFile.toString(), "LC_ALL", "C.UTF-8"));
+        builder.environment().put("SHARDFENCE_CLUSTER", clusterFile.toString());
         try {
             Process process = builder.start();
             byte[] output = process.getInputStream().readAllBytes();
