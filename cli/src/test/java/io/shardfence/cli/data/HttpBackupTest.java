@@ -77,6 +77,9 @@ class HttpBackupTest {
         assertThat(runOperation(source, 400, "/v1/backups", "'id':'i',REPOSITORY,'keep':1")
                         .toString())
                 .contains("'keep'");
+        assertThat(runOperation(source, 400, "/v1/export", "'id':'i','file':'b','key':null")
+                        .toString())
+                .contains("'key' must not be empty");
         assertThat(runOperation(source, 400, "/v1/backups", "REPOSITORY").toString())
                 .contains("'id' is required");
     }

@@ -121,14 +121,19 @@ public final class AdminClient implements AutoCloseable {
 
     /** Releases one default hold: this user's newest, or else the newest. It is rejected if there is none. */
     public CommandReply start(String id) {
-        return start(id, "");
+        return releaseObservedHolds(id, "");
     }
 
-    /**
-     * Releases every hold named {@code hold}, or with an empty name one default hold. It reads the holds first and
-     * considers only those, so that a delay cannot release a newer stop.
-     */
+    /** Releases every hold named {@code hold}. */
     public CommandReply start(String id, String hold) {
+        if (hold.isEmpty()) {
+            throw new IllegalArgumentException("the name of the hold must not be empty");
+        }
+        return releaseObservedHolds(id, hold);
+    }
+
+    /** Reads the holds first and considers only those, so that a delay cannot release a newer stop. */
+    private CommandReply releaseObservedHolds(String id, String hold) {
         long startNs = System.nanoTime();
         AdminReply status = sendRequest(createStatusRequest().build());
         if (status.hasError()) {

@@ -24,7 +24,6 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
     public static final String KIND_FIELD = "kind";
     public static final List<String> COMMAND_FIELDS = List.of("id", "caller", "invocation");
 
-    private static final String STOP_ID_FIELD = "stop_id";
     private static final String SCHEDULE_FIELD = "schedule";
 
     /** Returns the value of {@code kind} that selects this route among those with its method and path. */
@@ -61,9 +60,8 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
                 throw new InvalidInputException("field '" + name + "' is required");
             }
         }
-        // An unset variable in a script must not turn a start of its own stop into one of another's.
-        if ("".equals(fields.get(STOP_ID_FIELD))) {
-            throw new InvalidInputException("field '" + STOP_ID_FIELD + "' must not be empty");
+        if (changesState()) {
+            SelectorFields.requireValues(fields);
         }
         AdminRequest.Builder request = AdminRequest.newBuilder();
         List<Message.Builder> builders = new ArrayList<>(List.of(request));

@@ -95,6 +95,12 @@ class AdminRoutesTest {
                     POST | /v1/stop?id=b | {"id":"a"}                   | 'id' is given twice
                     POST | /v1/start | {"id":"a","stop_id":""}          | 'stop_id' must not be empty
                     POST | /v1/start | {"id":"a","hold":"h","stop_id":""} | 'stop_id' must not be empty
+                    POST | /v1/start | {"id":"a","stop_id":null}        | 'stop_id' must not be empty
+                    POST | /v1/start | {"id":"a","hold":""}             | 'hold' must not be empty
+                    POST | /v1/start | {"id":"a","hold":null,"all":true} | 'hold' must not be empty
+                    POST | /v1/stop | {"id":"a","hold":""}              | 'hold' must not be empty
+                    POST | /v1/nodes | {"id":"a","remove":"s","node":null} | 'node' must not be empty
+                    POST | /v1/nodes | {"id":"a","remove":"","node":{}} | 'remove' must not be empty
                     POST | /v1/jobs | {"id":"a"}                        | 'kind' must be one of [reshard, drain]
                     POST | /v1/jobs | {"id":"a","kind":"drain"}         | 'shard' is required
                     POST | /v1/jobs | {"id":"a","kind":"reshard","range":"0%..1%","to":"1"} | must be an array

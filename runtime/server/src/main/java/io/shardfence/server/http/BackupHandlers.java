@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.httpapi.SelectorFields;
 import io.shardfence.protocol.wire.BackupOperationRequest;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -48,6 +49,7 @@ final class BackupHandlers {
 
     private CompletableFuture<Response> handleRequest(BackupOperation operation, Request request) {
         Map<String, @Nullable Object> fields = request.parseFields();
+        SelectorFields.requireValues(fields);
         fields.values().removeIf(Objects::isNull);
         BackupOperationRequest parsed = ProtoBinder.STRICT
                 .bindFields(fields, BackupOperationRequest.newBuilder())

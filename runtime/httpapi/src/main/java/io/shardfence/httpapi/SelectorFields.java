@@ -1,0 +1,36 @@
+package io.shardfence.httpapi;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The optional fields that select what a command acts on, and whose absence selects something else or more. */
+public final class SelectorFields {
+    private static final List<String> NAMES = List.of(
+            "hold",
+            "stop_id",
+            "observed_holds",
+            "node",
+            "remove",
+            "repository",
+            "backup",
+            "key",
+            "key_base64",
+            "range");
+    /** The empty key is a key. */
+    private static final List<String> NAMES_WITH_EMPTY_VALUE = List.of("key", "key_base64");
+
+    private SelectorFields() {}
+
+    /** Refuses what an unset variable in a script produces: an empty string or null. */
+    public static void requireValues(Map<String, @Nullable Object> fields) {
+        for (String name : NAMES) {
+            if (fields.containsKey(name)
+                    && (fields.get(name) == null
+                            || ("".equals(fields.get(name)) && !NAMES_WITH_EMPTY_VALUE.contains(name)))) {
+                throw new InvalidInputException(
+                        "field '" + name + "' must not be empty or null; give it a value or omit it");
+            }
+        }
+    }
+}
