@@ -6,8 +6,4 @@ package io.shardfence.checker;
  * @param safeToSnapshot the field of that name in a stop's reply; otherwise false
  */
 public record CommandAttempt(
-        OperatorCommand command, long invokeNs, long completeNs, CommandOutcome outcome, boolean safeToSnapshot) {
-    boolean isInvalid() {
-        return outcome.status() == CommandOutcome.Status.INVALID;
-    }
-}
+        OperatorCommand command, long invokeNs, long completeNs, CommandOutcome outcome, boolean safeToSnapshot) {}

@@ -42,7 +42,6 @@ final class CommandCheck {
     private void checkRetries(CommandRecord record, CommandAttempt decision) {
         List<CommandAttempt> retries = record.attempts().stream()
                 .filter(attempt -> attempt.outcome().isDefinite())
-                .filter(attempt -> !attempt.isInvalid() || attempt.invokeNs() > decision.completeNs())
                 .filter(attempt -> !attempt.equals(decision))
                 .toList();
         findings.addEvidence(Promise.RETRY, "retries compared with the original outcome", retries.size());

@@ -18,14 +18,11 @@ record CommandRecord(OperatorCommand command, List<CommandAttempt> attempts) {
                 .toList();
     }
 
-    /**
-     * Returns the first attempt that got a definite outcome. The coordinator does not record an invalid command, so a
-     * retry's other outcome takes precedence.
-     */
+    /** Returns the first attempt that got a definite outcome. */
     Optional<CommandAttempt> findDecision() {
         return attempts.stream()
                 .filter(attempt -> attempt.outcome().isDefinite())
-                .min(Comparator.comparing(CommandAttempt::isInvalid));
+                .findFirst();
     }
 
     Optional<CommandAttempt> findDecision(CommandOutcome.Status status) {

@@ -210,12 +210,13 @@ class ControlHistoryTest {
     }
 
     @Test
-    void acceptsInvalidOnlyBeforeRecordedOutcome() {
+    void rejectsAnotherOutcomeAfterInvalid() {
         OperatorCommand command = createCommand("j", Kind.RESHARD, "");
-        script.sendCommand(command, script.createOutcome(Status.INVALID), false);
-        script.sendCommand(command, script.createOutcome(Status.REJECTED), false);
+        CommandOutcome invalid = script.createOutcome(Status.INVALID);
+        script.sendCommand(command, invalid, false);
+        script.sendCommand(command, invalid, false);
         script.assertBroken();
-        script.sendCommand(command, script.createOutcome(Status.INVALID), false);
+        script.sendCommand(command, script.createOutcome(Status.REJECTED), false);
         script.assertBroken(Promise.RETRY);
     }
 

@@ -1,8 +1,8 @@
 package io.shardfence.simulator;
 
-import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_NOT_FOUND;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
@@ -65,10 +65,10 @@ class RegressionTest {
     }
 
     @Test
-    void invalidReshardStaysInvalidAfterItsAbort() {
+    void reshardOfAnEmptyRangeKeepsItsOutcomeAfterItsAbort() {
         Command reshard = Commands.createReshard("job", "98%..100%", List.of(0));
         Outcome outcome =
-                simulation.requireOutcome(reshard, OUTCOME_STATUS_INVALID).getOutcome();
+                simulation.requireOutcome(reshard, OUTCOME_STATUS_REJECTED).getOutcome();
 
         simulation.requireOutcome(Commands.createAbort("abort", "job", false), OUTCOME_STATUS_NOT_FOUND);
 

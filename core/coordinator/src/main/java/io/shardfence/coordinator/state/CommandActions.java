@@ -61,7 +61,7 @@ public final class CommandActions {
         switch (command.getKindCase()) {
             case STOP -> action.setStop(normalized);
             case START -> action.setStart(normalized);
-            case RESHARD, DRAIN -> action.setBeginJob(normalized).setInvalidIsFinal(command.getInvocation() != 0);
+            case RESHARD, DRAIN -> action.setBeginJob(normalized).setRejectsAbsentTarget(true);
             case ABORT -> action.setAbort(normalized);
             default -> action.setConfigure(normalized);
         }
@@ -163,8 +163,8 @@ public final class CommandActions {
     }
 
     /**
-     * An invalid command leaves its id free. But a delayed attempt of the same call must not take effect once the state
-     * has made it valid, such as after the addition of the shard that it names.
+     * Applies an entry of an earlier release, in which an invalid command left its id free, but barred the delayed
+     * attempts of the same call.
      */
     private @Nullable Outcome runUnlessInvalid(Command command, CoordinatorAction action) {
         byte[] key = StoreKeys.INVALID_INVOCATION.createKey(command.getInvocation() + ":" + command.getId());
@@ -196,7 +196,7 @@ public final class CommandActions {
         return switch (command.getKindCase()) {
             case STOP -> state.holds.stop(command);
             case START -> state.holds.start(command);
-            case RESHARD, DRAIN -> state.jobActions.beginJob(command, action.getCapacityRefusal());
+            case RESHARD, DRAIN -> state.jobActions.beginJob(command, action);
             case ABORT -> state.jobActions.abort(command);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
             case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings(), command.getKeepWindows());

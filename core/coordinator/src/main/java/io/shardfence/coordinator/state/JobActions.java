@@ -4,6 +4,7 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommitJob;
 import io.shardfence.protocol.wire.CommitMove;
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobRecord;
@@ -38,12 +39,15 @@ final class JobActions {
         this.context = context;
     }
 
-    Outcome beginJob(Command command, String capacityRefusal) {
+    Outcome beginJob(Command command, CoordinatorAction action) {
         JobPlan plan = new JobPlanner(state).planJob(command);
-        // An invalid command is not recorded, so its retry must be invalid again, also after an abort has barred its
-        // id.
+        String capacityRefusal = action.getCapacityRefusal();
         boolean isInvalid =
                 plan.refusal() != null && plan.refusal().getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID;
+        // A later shard or split could make the command valid, so its refusal must be recorded under its id.
+        if (plan.refusal() != null && isInvalid && action.getRejectsAbsentTarget()) {
+            return Outcomes.createRejected(plan.refusal().getReason());
+        }
         if (state.jobs.isBarred(command.getId()) && !isInvalid) {
             return createBarredOutcome(command.getId());
         }

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.state;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
@@ -23,14 +24,31 @@ class CommandActionsTest {
     private final StateScript script = new StateScript(4, 4);
 
     @Test
-    void delayedAttemptOfAnInvalidCallHasNoEffectButItsIdStaysFree() {
-        assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_INVALID);
+    void jobForAnAbsentShardKeepsItsOutcomeOnceTheShardExists() {
+        assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_REJECTED);
         addActiveShard();
         script.restoreFromCheckpoint();
 
-        assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_INVALID);
-        assertThat(script.state.getActiveJobs()).isEmpty();
+        assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_REJECTED);
         assertThat(script.runForStatus(RESHARD.toBuilder().setInvocation(8).build()))
+                .isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.state.getActiveJobs()).isEmpty();
+    }
+
+    @Test
+    void invalidCallInTheLogOfVersion050HasNoEffectButItsIdStaysFree() {
+        CoordinatorAction.Builder logged =
+                CoordinatorAction.newBuilder().setBeginJob(RESHARD).setInvalidIsFinal(true);
+        assertThat(script.applyAction(logged).reply().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_INVALID);
+        addActiveShard();
+        script.restoreFromCheckpoint();
+
+        assertThat(script.applyAction(logged).reply().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_INVALID);
+        assertThat(script.state.getActiveJobs()).isEmpty();
+        assertThat(script.applyAction(logged.setBeginJob(RESHARD.toBuilder().setInvocation(8)))
+                        .reply()
+                        .getOutcome()
+                        .getStatus())
                 .isEqualTo(OUTCOME_STATUS_OK);
     }
 

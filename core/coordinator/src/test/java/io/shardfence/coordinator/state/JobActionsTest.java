@@ -3,7 +3,7 @@ package io.shardfence.coordinator.state;
 import static io.shardfence.fakes.Commands.createAbort;
 import static io.shardfence.fakes.Commands.createDrain;
 import static io.shardfence.fakes.Commands.createReshard;
-import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_NOT_FOUND;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_REJECTED;
@@ -149,11 +149,11 @@ class JobActionsTest {
     }
 
     @Test
-    void invalidJobIsNotRecorded() {
-        assertThat(script.runForStatus(createReshard("job", "0%..50%", 4))).isEqualTo(OUTCOME_STATUS_INVALID);
-        assertThat(script.runForStatus(createReshard("job", "1%..2%", 2))).isEqualTo(OUTCOME_STATUS_INVALID);
-        assertThat(script.runForStatus(createDrain("job", 4))).isEqualTo(OUTCOME_STATUS_INVALID);
-        assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_OK);
+    void jobForAnAbsentShardOrChunkIsRejectedAndUsesItsId() {
+        assertThat(script.runForStatus(createReshard("job", "0%..50%", 4))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createReshard("range", "1%..2%", 2))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(createDrain("drain", 4))).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(script.runForStatus(RESHARD)).isEqualTo(OUTCOME_STATUS_ID_CONFLICT);
     }
 
     @Test
