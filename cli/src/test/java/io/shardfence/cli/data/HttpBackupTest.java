@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,10 +86,63 @@ class HttpBackupTest {
                 .contains("'id' is required");
     }
 
+    @Test
+    void repeatedImportHasNoEffectOnAnotherNodeOrAfterARestart() throws Exception {
+        Files.writeString(directory.resolve("row.jsonl"), "{\"key\":\"payment\",\"value\":\"pending\"}\n");
+        String fields = "'id':'import','file':'row.jsonl','overwrite':true";
+        restartNodes();
+        JsonNode expected = runOperation(source, 200, "/v1/import", fields);
+        TestRows.writeRows(source, Map.of("payment", "settled"));
+
+        assertThat(runOperation(source, "coordinator-1", 200, "/v1/import", fields))
+                .isEqualTo(expected);
+        restartNodes();
+        assertThat(runOperation(source, 200, "/v1/import", fields)).isEqualTo(expected);
+        assertThat(runOperation(source, "coordinator-1", 409, "/v1/import", "'id':'import','file':'row.jsonl'")
+                        .toString())
+                .contains("id_conflict");
+        assertThat(TestRows.readRows(source)).isEqualTo(Map.of("payment", "settled"));
+    }
+
+    @Test
+    void operationWhoseNodeRestartsHasAnUnknownOutcomeOnEveryNode() throws Exception {
+        // The command waits for the shards, which have no quorum.
+        source.killNode("server-1");
+        String fields = "'id':'backup',REPOSITORY,'timeout_ms':1";
+        source.sendPost("coordinator-1", "/v1/backups", formatBody(fields)).expectJson(503);
+        ProcessHandle node = ProcessHandle.of(source.sendGet("coordinator-1", "/v1/node")
+                        .expectJson(200)
+                        .get("pid")
+                        .asLong())
+                .orElseThrow();
+        TestCluster.waitUntil(
+                "the command runs", () -> node.children().findAny().isPresent());
+        List<ProcessHandle> commands = node.children().toList();
+
+        source.killNode("coordinator-1");
+        commands.forEach(ProcessHandle::destroyForcibly);
+        source.startNodesFromShell("true").expectExitCode(0);
+
+        assertThat(runOperation(source, 409, "/v1/backups", "'id':'backup',REPOSITORY")
+                        .at("/outcome/status")
+                        .asText())
+                .isEqualTo("retryable");
+    }
+
+    private void restartNodes() throws Exception {
+        source.getLocalCluster().killNodes();
+        source.startNodesFromShell("export SHARDFENCE_FILE_DIRECTORY='" + directory + "'")
+                .expectExitCode(0);
+    }
+
     private JsonNode runOperation(TestCluster cluster, int expectedStatus, String path, String fields) {
+        return runOperation(cluster, "server-1", expectedStatus, path, fields);
+    }
+
+    private JsonNode runOperation(TestCluster cluster, String node, int expectedStatus, String path, String fields) {
         HttpResult result;
         do {
-            result = cluster.sendPost("server-1", path, formatBody(fields));
+            result = cluster.sendPost(node, path, formatBody(fields));
         } while (result.status() == 503);
         return result.expectJson(expectedStatus);
     }

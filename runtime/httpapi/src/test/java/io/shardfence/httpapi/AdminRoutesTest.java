@@ -47,7 +47,8 @@ class AdminRoutesTest {
     void everyCommandAndQueryHasARoute() {
         Stream<String> commands = getKinds(Command.getDescriptor())
                 // Nodes write these audit records themselves.
-                .filter(kind -> !kind.equals("step_down") && !kind.equals("trust_disks"))
+                .filter(kind ->
+                        !kind.equals("step_down") && !kind.equals("trust_disks") && !kind.endsWith("_backup_operation"))
                 .map(kind -> "command." + kind);
         Stream<String> queries = getKinds(AdminRequest.getDescriptor()).filter(kind -> !kind.equals("command"));
 

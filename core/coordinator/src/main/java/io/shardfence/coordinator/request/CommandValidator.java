@@ -87,7 +87,9 @@ final class CommandValidator {
                 checkName("backup", command.getBeginRestore().getBackup());
                 checkText("source", command.getBeginRestore().getSource());
             }
-            case FINISH_RESTORE, ABANDON_RESTORE, STEP_DOWN, TRUST_DISKS -> {}
+            case BEGIN_BACKUP_OPERATION ->
+                checkText("id", command.getBeginBackupOperation().getId());
+            case FINISH_RESTORE, ABANDON_RESTORE, STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION -> {}
             case KIND_NOT_SET -> problems.checkCondition(false, "the command has no kind that this version knows");
         }
     }

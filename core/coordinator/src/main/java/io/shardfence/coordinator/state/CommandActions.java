@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class CommandActions {
     private static final Outcome DRAINING = Outcomes.createRetryable("waiting for shards to apply committed moves");
     private static final Set<Command.KindCase> KINDS_AFTER_ROLLBACK = EnumSet.of(
-            Command.KindCase.STOP, Command.KindCase.START, Command.KindCase.STEP_DOWN, Command.KindCase.TRUST_DISKS);
+            Command.KindCase.STOP,
+            Command.KindCase.START,
+            Command.KindCase.STEP_DOWN,
+            Command.KindCase.TRUST_DISKS,
+            Command.KindCase.BEGIN_BACKUP_OPERATION,
+            Command.KindCase.END_BACKUP_OPERATION);
 
     private final ClusterState state;
     private final StateContext context;
@@ -213,6 +218,14 @@ public final class CommandActions {
                 state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
             case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());
             case START_SCRUB -> state.startScrub();
+            case BEGIN_BACKUP_OPERATION ->
+                Outcomes.createOk()
+                        .setNodeId(command.getBeginBackupOperation().getNodeId())
+                        .build();
+            case END_BACKUP_OPERATION ->
+                Outcomes.createOk()
+                        .setBackupOperationResponse(command.getEndBackupOperation())
+                        .build();
             case STEP_DOWN, TRUST_DISKS -> Outcomes.createOk().build();
             case KIND_NOT_SET ->
                 throw new IllegalStateException(
@@ -255,6 +268,8 @@ public final class CommandActions {
         } else if (command.hasAbandonRestore()) {
             // A retry of `restore --abandon` reads the version anew.
             arguments.getAbandonRestoreBuilder().clearVersion();
+        } else if (command.hasBeginBackupOperation()) {
+            arguments.getBeginBackupOperationBuilder().clearNodeId();
         }
         return arguments.build();
     }

@@ -4,6 +4,7 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.httpapi.Json;
 import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,18 +70,30 @@ final class AuditOutbox {
 
     /** Retries until the coordinators have answered. It runs on the event loop. */
     void sendCommand(Command command, Runnable onRecorded) {
-        context.client()
-                .sendAdminRequest(AdminRequest.newBuilder().setCommand(command).build(), REQUEST_TIMEOUT_MS, reply -> {
-                    if (Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
-                        context.runtime()
-                                .getEnvironment()
-                                .scheduler()
-                                .schedule(RETRY_DELAY_MS, () -> sendCommand(command, onRecorded));
-                    } else {
-                        fileExecutor.execute(() -> deleteFile(command));
-                        onRecorded.run();
-                    }
-                });
+        sendUntilAnswered(AdminRequest.newBuilder().setCommand(command).build(), reply -> {
+            fileExecutor.execute(() -> deleteFile(command));
+            onRecorded.run();
+        });
+    }
+
+    /** Completes with the first reply that is not retryable. It runs on the event loop. */
+    CompletableFuture<AdminReply> sendUntilAnswered(AdminRequest request) {
+        CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+        sendUntilAnswered(request, reply::complete);
+        return reply;
+    }
+
+    private void sendUntilAnswered(AdminRequest request, Consumer<AdminReply> onAnswered) {
+        context.client().sendAdminRequest(request, REQUEST_TIMEOUT_MS, reply -> {
+            if (Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                context.runtime()
+                        .getEnvironment()
+                        .scheduler()
+                        .schedule(RETRY_DELAY_MS, () -> sendUntilAnswered(request, onAnswered));
+            } else {
+                onAnswered.accept(reply);
+            }
+        });
     }
 
     private void deleteFile(Command command) {

@@ -9,11 +9,13 @@ import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
 import io.shardfence.httpapi.SelectorFields;
 import io.shardfence.protocol.wire.BackupOperationRequest;
+import io.shardfence.protocol.wire.BeginBackupOperationRecord;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -22,19 +24,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes of {@link BackupOperation}. An operation outlasts its request, so the caller polls by repeating the id. */
 final class BackupHandlers {
+    static final String ID_CONFLICT_REASON = "the id was used with other arguments";
+
     private static final int MAX_RUNNING_COUNT = 2;
     private static final int MAX_RETAINED_COUNT = 100;
 
     private final Path clusterFile;
     private final Executor executor;
+    private final BackupOperationLog log;
     /** Oldest first. Only the event loop uses it. */
     private final Map<String, Task> tasksById = new LinkedHashMap<>();
 
-    private record Task(BackupProcess process, CompletableFuture<Response> response) {}
+    private record Task(BeginBackupOperationRecord operation, CompletableFuture<Response> response) {
+        boolean isFinal() {
+            return response.isDone()
+                    && !response.isCompletedExceptionally()
+                    && response.join().status() != 503;
+        }
+    }
 
-    BackupHandlers(Path clusterFile, Executor executor) {
+    BackupHandlers(Path clusterFile, Executor executor, BackupOperationLog log) {
         this.clusterFile = clusterFile;
         this.executor = executor;
+        this.log = log;
     }
 
     List<Route> createRoutes() {
@@ -56,6 +68,11 @@ final class BackupHandlers {
                 .build();
         checkFields(operation, fields);
         BackupProcess process = BackupProcess.create(operation, parsed, fields.keySet());
+        Map<String, @Nullable Object> arguments = new TreeMap<>(fields);
+        arguments.keySet().removeAll(List.of("id", "timeout_ms"));
+        BeginBackupOperationRecord record = BackupOperationLog.describeOperation(
+                parsed.getId(), operation.getPath().template(), arguments);
+        tasksById.values().removeIf(other -> other.response().isDone() && !other.isFinal());
         Task task = tasksById.get(parsed.getId());
         if (task == null) {
             if (tasksById.values().stream()
@@ -66,18 +83,23 @@ final class BackupHandlers {
                         OUTCOME_STATUS_RETRYABLE,
                         "this node already runs " + MAX_RUNNING_COUNT + " backup operations"));
             }
-            task = new Task(process, CompletableFuture.supplyAsync(() -> process.runCommand(clusterFile), executor));
+            task = new Task(
+                    record,
+                    log.runOnce(
+                            record,
+                            AdminHandlers.formatCaller("", request.clientHost()),
+                            () -> CompletableFuture.supplyAsync(() -> process.runCommand(clusterFile), executor)));
             tasksById
                     .values()
                     .removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT
                             && other.response().isDone());
             tasksById.put(parsed.getId(), task);
-        } else if (!task.process().equals(process)) {
-            return completedFuture(
-                    Response.createError(OUTCOME_STATUS_ID_CONFLICT, "the id was used with other arguments"));
+        } else if (!task.operation().equals(record)) {
+            return completedFuture(Response.createError(OUTCOME_STATUS_ID_CONFLICT, ID_CONFLICT_REASON));
         }
         Response running = Response.createError(
-                OUTCOME_STATUS_RETRYABLE, "the operation is running; send the same request to this node again");
+                OUTCOME_STATUS_RETRYABLE,
+                "the operation is running, or waits for the coordinators; send the same request again");
         return task.response()
                 .copy()
                 .completeOnTimeout(

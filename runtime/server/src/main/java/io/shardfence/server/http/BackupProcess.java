@@ -84,27 +84,35 @@ record BackupProcess(List<String> arguments) {
             byte[] output = process.getInputStream().readAllBytes();
             return createResponse(process.onExit().join().exitValue(), output);
         } catch (IOException e) {
-            return createFailure(e.toString());
+            return createUnknownOutcome(e.toString());
         }
     }
 
     private static Response createResponse(int exitCode, byte[] output) {
-        Map<?, ?> tree = output.length == 0 ? Map.of("error", "exit code " + exitCode) : Json.parseObject(output);
+        Map<?, ?> tree;
+        try {
+            tree = Json.parseObject(output);
+        } catch (InvalidInputException e) {
+            return createUnknownOutcome("the command exited with code " + exitCode + " and no result");
+        }
         if (exitCode == 0) {
             return Response.createJson(200, tree);
         } else if (tree.get("outcome") instanceof Map<?, ?> fields) {
             Outcome.Builder outcome = ProtoBinder.STRICT.bindFields(fields, Outcome.newBuilder());
             return outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE
-                    ? createFailure(outcome.getReason())
+                    ? createUnknownOutcome(outcome.getReason())
                     : Response.createJson(HttpApi.getHttpStatus(outcome.getStatus()), tree);
         }
-        return createFailure(String.valueOf(tree.get("error")));
+        return createUnknownOutcome(String.valueOf(tree.get("error")));
     }
 
-    /** An ended operation is never {@code retryable}, because that makes its caller poll. */
-    private static Response createFailure(String reason) {
+    /** The HTTP status is not 503, because that makes the caller poll. */
+    static Response createUnknownOutcome(String reason) {
         return Response.createError(
-                OutcomeStatus.OUTCOME_STATUS_REJECTED, "the operation failed, and a new id repeats it: " + reason);
+                409,
+                OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
+                "the operation has ended, perhaps after taking effect in part or in full, and a new id repeats it: "
+                        + reason);
     }
 
     private static Path resolveFile(String name) {

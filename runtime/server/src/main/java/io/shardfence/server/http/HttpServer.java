@@ -50,7 +50,10 @@ public final class HttpServer implements Listener {
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
-        routes.addAll(new BackupHandlers(context.clusterFile().path(), Executors.newCachedThreadPool(threads))
+        routes.addAll(new BackupHandlers(
+                        context.clusterFile().path(),
+                        Executors.newCachedThreadPool(threads),
+                        new BackupOperationLog(context, outbox))
                 .createRoutes());
         routes.add(new MetricsHandler(context, gates.small()).createRoute());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
