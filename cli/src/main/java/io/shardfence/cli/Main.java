@@ -1,9 +1,13 @@
 package io.shardfence.cli;
 
+import io.shardfence.cli.support.ExitCodes;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 
@@ -11,12 +15,19 @@ import picocli.CommandLine;
 public final class Main {
     private Main() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         // picocli would load the date and SQL classes for converters that no command uses.
         System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
         System.setProperty("picocli.disable.closures", "true");
         Preloader.start(List.of(arguments));
-        System.exit(runCommand(List.of(arguments), openWriter(FileDescriptor.out), openWriter(FileDescriptor.err)));
+        PrintWriter out = openWriter(FileDescriptor.out);
+        PrintWriter err = openWriter(FileDescriptor.err);
+        int exitCode = runCommand(List.of(arguments), out, err);
+        if (exitCode == ExitCodes.OK && out.checkError() && !isOutputAPipe()) {
+            err.println("error: the command succeeded, but its standard output could not be written");
+            exitCode = ExitCodes.FAILED;
+        }
+        System.exit(exitCode);
     }
 
     /** Returns the exit code. */
@@ -61,6 +72,11 @@ public final class Main {
                                 + System.getProperty("native.encoding"));
             }
         }
+    }
+
+    /** The reader of a pipe, such as head, may exit once it has what it needs. */
+    private static boolean isOutputAPipe() throws IOException {
+        return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
     }
 
     private static PrintWriter openWriter(FileDescriptor descriptor) {

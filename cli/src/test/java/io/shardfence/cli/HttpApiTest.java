@@ -146,6 +146,8 @@ class HttpApiTest {
                 "GET /" + "a".repeat(10_000) + " HTTP/1.1\r\n\r\n",
                 "GET /health HTTP/1.1\r\nX: " + "a".repeat(20_000) + "\r\n\r\n",
                 "GET /v1/map?from=%zz HTTP/1.1\r\nConnection: close\r\n\r\n",
+                "GET /v1/jobs/m%E4rz HTTP/1.1\r\nConnection: close\r\n\r\n",
+                "GET /v1/jobs/märz HTTP/1.1\r\nConnection: close\r\n\r\n",
                 "POST /v1/stop HTTP/1.1\r\nContent-Length: -5\r\n\r\n",
                 "POST /v1/stop HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9999999999\r\n\r\n",
                 "POST /v1/stop HTTP/1.1\r\nContent-Length: " + oversize + "\r\n\r\n" + " ".repeat(oversize),

@@ -8,6 +8,7 @@ import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Limits;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -212,6 +213,21 @@ class OperatorCommandsTest {
 
         assertThat(failed.get("hold_unbroken").asBoolean()).isTrue();
         assertThat(broken.get("hold_unbroken").asBoolean()).isFalse();
+    }
+
+    @Test
+    void outputIntoAFullDiskGivesExitCode1() throws IOException, InterruptedException {
+        Process status = new ProcessBuilder(
+                        Cli.writeExecutable(CLUSTER.getDirectory()).toString(),
+                        "status",
+                        "--cluster=" + CLUSTER.getLocalCluster().getClusterFilePath())
+                .redirectOutput(Path.of("/dev/full").toFile())
+                .start();
+
+        assertThat(status.getErrorStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains("standard output could not be written");
+        assertThat(status.waitFor()).isOne();
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.shardfence.cli.support.ClusterOption;
 import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
@@ -46,9 +47,9 @@ public final class HoldWhileCommand extends ClusterCommand {
         try (SignalGuard unused = new SignalGuard();
                 OwnHold hold = new OwnHold(admin, stopId, stop, releaseCommand, this::printNotice)) {
             hold.placeHold();
-            StatusReply statusBefore = admin.getStatus();
+            StatusReply statusBefore = readStatus(admin);
             int exitCode = runChild(stopId);
-            boolean areMembersUnchanged = checkMembers(statusBefore, admin.getStatus());
+            boolean areMembersUnchanged = checkMembers(statusBefore, readStatus(admin));
             boolean isUnbroken = releaseHold(hold);
             if (isJson()) {
                 Map<String, Object> result = new LinkedHashMap<>();
@@ -71,6 +72,16 @@ public final class HoldWhileCommand extends ClusterCommand {
                 .put(ClusterOption.ENVIRONMENT_VARIABLE, getClusterFile().path().toString());
         builder.environment().put("SHARDFENCE_STOP_ID", stopId);
         return ProcessTree.runCommand(builder, this::printNotice);
+    }
+
+    /** The stop has taken effect, so even a refused token leaves the outcome open. */
+    private static StatusReply readStatus(AdminClient admin) {
+        try {
+            return admin.getStatus();
+        } catch (AdminException e) {
+            throw new AdminException(Outcomes.createRetryable(
+                    "cannot check the groups' members: " + e.getOutcome().getReason()));
+        }
     }
 
     /** Returns whether every group had the same members from {@code before} to {@code after}. */

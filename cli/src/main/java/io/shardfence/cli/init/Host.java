@@ -6,14 +6,37 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** A machine, and its zone or the empty string. */
 record Host(String name, String zone) {
     private static final Pattern SEPARATOR = Pattern.compile("\\h*[@,;]\\h*|\\h+");
+    private static final String HOST_TITLE = "(host([ _-]?name)?s?|address|fqdns?)";
+    private static final String ZONE_TITLE =
+            "[\\h@,;]+\\[?(zone|rack|az|availability[ _-]?zone|dc|data[ _-]?cent(er|re)|region|site|location)s?]?";
+    private static final Pattern AMBIGUOUS_TITLE =
+            Pattern.compile("(name|(node|server|machine)([ _-]?name)?|ip([ _-]?address)?)s?", Pattern.CASE_INSENSITIVE);
     private static final Pattern HEADER = Pattern.compile(
-            "(host([ _-]?name)?s?|address)([\\h@,;]+\\[?(zone|rack|az|availability[ _-]?zone)s?]?)?|(name|node|server|machine|ip)s?[\\h@,;]+zones?",
-            Pattern.CASE_INSENSITIVE);
+            HOST_TITLE + "(" + ZONE_TITLE + ")?|" + AMBIGUOUS_TITLE.pattern() + ZONE_TITLE, Pattern.CASE_INSENSITIVE);
+
+    /** Refuses two spellings of one host or zone, which would count as separate failure domains. */
+    static void requireOneSpelling(List<Host> hosts) {
+        requireOneSpelling("hosts", hosts.stream().map(Host::name).toList());
+        requireOneSpelling("zones", hosts.stream().map(Host::zone).toList());
+    }
+
+    private static void requireOneSpelling(String kind, List<String> names) {
+        Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (String name : names) {
+            String first = spellings.putIfAbsent(name, name);
+            if (first != null && !first.equals(name)) {
+                throw new IllegalArgumentException(
+                        "the " + kind + " '" + first + "' and '" + name + "' differ only in case; use one spelling");
+            }
+        }
+    }
 
     /** Parses {@code HOST}, or {@code HOST} and {@code ZONE} with {@code @}, spaces, a comma or a semicolon between. */
     static Host parse(String text) {
@@ -57,6 +80,10 @@ record Host(String name, String zone) {
         } else if (!text.isBlank()) {
             if (SEPARATOR.split(text, -1)[0].equalsIgnoreCase("zone")) {
                 throw new IllegalArgumentException("the columns must be HOST and then ZONE, but are '" + text + "'");
+            }
+            if (!hasHeader && hosts.isEmpty() && AMBIGUOUS_TITLE.matcher(text).matches()) {
+                throw new IllegalArgumentException(
+                        "'" + text + "' may be a header or a host; begin the file with the header 'host'");
             }
             if (!hasHeader && text.matches(".*[,;].*")) {
                 throw new IllegalArgumentException(

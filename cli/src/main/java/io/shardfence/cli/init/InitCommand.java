@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -132,6 +133,8 @@ public final class InitCommand extends CliCommand {
         List<Host> chosenHosts = coordinatorHosts.isEmpty()
                 ? NodeLayout.chooseCoordinatorHosts(serverHosts, coordinatorCount)
                 : coordinatorHosts.stream().map(Host::parse).toList();
+        Host.requireOneSpelling(
+                Stream.concat(serverHosts.stream(), chosenHosts.stream()).toList());
         NodeLayout.addNodes(builder, chosenHosts, serverHosts, basePort);
         return builder.build();
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -28,10 +29,14 @@ public final class WaitingGroups {
                 .map(node -> CompletableFuture.supplyAsync(() -> askNode(admin, node), executor))
                 .toList();
         executor.shutdown();
-        return replies.stream()
-                .flatMap(reply -> reply.join().stream())
-                .filter(group -> group.getMissingNodesCount() > 0)
-                .toList();
+        try {
+            return replies.stream()
+                    .flatMap(reply -> reply.join().stream())
+                    .filter(group -> group.getMissingNodesCount() > 0)
+                    .toList();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof AdminException refusal ? refusal : e;
+        }
     }
 
     public static String describeGroups(List<WaitingGroup> groups) {

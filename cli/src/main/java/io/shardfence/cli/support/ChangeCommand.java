@@ -1,6 +1,8 @@
 package io.shardfence.cli.support;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
+import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import java.util.function.Supplier;
@@ -15,6 +17,23 @@ public abstract class ChangeCommand extends ClusterCommand {
             description = "The command id; a retry with it returns the original outcome (default: generated).")
     private @Nullable String id;
 
+    private boolean hasTakenEffect;
+
+    /** The refusal of a later request, such as for a rotated token, must not pass for that of the command. */
+    @Override
+    public Integer call() throws Exception {
+        try {
+            return super.call();
+        } catch (AdminException e) {
+            if (!hasTakenEffect) {
+                throw e;
+            }
+            throw new AdminException(
+                    Outcomes.createRetryable("the command has taken effect, but a later request failed: "
+                            + e.getOutcome().getReason()));
+        }
+    }
+
     /** Returns the id. A generated one is printed first, so that the user can retry whatever happens next. */
     protected final String getId(String prefix) {
         if (id == null) {
@@ -25,7 +44,9 @@ public abstract class ChangeCommand extends ClusterCommand {
     }
 
     protected final CommandReply submitCommand(AdminClient admin, String idPrefix, Command.Builder command) {
-        return admin.executeCommand(command.setId(getId(idPrefix)).build());
+        CommandReply reply = admin.executeCommand(command.setId(getId(idPrefix)).build());
+        hasTakenEffect |= ExitCodes.getExitCode(reply) == ExitCodes.OK;
+        return reply;
     }
 
     /** Prints the reply and returns its exit code. {@code successText} is used only if that is 0. */

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -46,6 +47,8 @@ class InitCommandTest {
     @ValueSource(
             strings = {
                 "HOST ZONE\na x\nb y\nc z\n",
+                "fqdn\na x\nb y\nc z\n",
+                "hostname datacenter\na x\nb y\nc z\n",
                 "# inventory\nHostname\tAvailability Zone\na\tx\nb\ty\nc\tz\n",
                 "\"host\",\"zone\"\r\n\"a\",\"x\"\r\n\"b\",\"y\"\r\n\"c\",\"z\"\r\n,\r\n",
                 "host;zone;\na; x;\nb; y;\nc; z;\n"
@@ -66,6 +69,18 @@ class InitCommandTest {
         assertThatThrownBy(() -> runInit("--hosts-file", titled.toString())).hasMessageContaining("line 2: the header");
         assertThatThrownBy(() -> runInit("--hosts-file", pairs.toString()))
                 .hasMessageContaining("line 1: 'a,b' may be");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Server|a|b|c, may be a header",
+        "DB1|db1|db2, hosts 'DB1' and 'db1' differ only in case",
+        "a Zone-A|b zone-a|c zone-b, zones 'Zone-A' and 'zone-a' differ only in case"
+    })
+    void hostsFileThatWouldMiscountFailureDomainsIsRefused(String lines, String expected) throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), lines.replace('|', '\n'));
+
+        assertThatThrownBy(() -> runInit("--hosts-file", hostsFile.toString())).hasMessageContaining(expected);
     }
 
     @Test

@@ -120,6 +120,8 @@ final class ClientInput {
             network.deliverMessage(link.getPeer(), request);
         } else if (request.hasDataRequest()) {
             network.send(link.getPeer(), Lane.DATA, refusal.createReply(request.getDataRequest()));
+        } else if (request.hasShardQuery()) {
+            network.send(link.getPeer(), Lane.DATA, refusal.createReply(request.getShardQuery()));
         }
     }
 

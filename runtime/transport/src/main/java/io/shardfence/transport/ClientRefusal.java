@@ -5,12 +5,22 @@ import io.shardfence.protocol.wire.DataRequest;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardQuery;
+import io.shardfence.protocol.wire.ShardQueryReply;
 
 /**
  * Why a node does not serve a client's data connection. Closing it would leave the client's writes {@code UNKNOWN}, so
  * each operation gets this result instead. The fields that it uses are the same in every protocol version.
  */
 record ClientRefusal(ResultCode code, String reason) {
+    Envelope createReply(ShardQuery query) {
+        return Envelope.newBuilder()
+                .setShardQueryReply(ShardQueryReply.newBuilder()
+                        .setRequestId(query.getRequestId())
+                        .setCode(code))
+                .build();
+    }
+
     Envelope createReply(DataRequest request) {
         DataReply.Builder reply = DataReply.newBuilder();
         for (Operation operation : request.getOperationsList()) {

@@ -12,7 +12,9 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.ShardQueryReply;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -162,6 +164,15 @@ class RefusalTest extends PeerFixture {
             assertThat(result.getAttempt()).isEqualTo(1);
             assertThat(result.getCode()).isEqualTo(ResultCode.RESULT_CODE_INVALID);
             assertThat(result.getReason()).contains("protocol version is " + hello.version());
+
+            request.getShardQueryBuilder().setRequestId(9);
+            DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            output.writeInt(request.build().getSerializedSize());
+            request.build().writeTo(output);
+            ShardQueryReply reply =
+                    Envelope.parseFrom(input.readNBytes(input.readInt())).getShardQueryReply();
+            assertThat(reply.getRequestId()).isEqualTo(9);
+            assertThat(reply.getCode()).isEqualTo(ResultCode.RESULT_CODE_INVALID);
         }
         assertThat(receiver.deliveries).isEmpty();
     }

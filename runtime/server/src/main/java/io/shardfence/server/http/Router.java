@@ -4,6 +4,9 @@ import static io.shardfence.httpapi.InvalidInputException.quoteInput;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_NOT_FOUND;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,6 +15,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.shardfence.httpapi.InvalidInputException;
+import java.net.URLDecoder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +65,8 @@ record Router(RequestGuard guard, List<Route> routes) {
             if (admitted.route().method().equals("GET") && body.length > MAX_GET_BODY_BYTES) {
                 throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
             }
-            Request request = new Request(admitted.pathVariables(), decodeQuery(admitted.target()), body, clientHost);
+            Request request =
+                    new Request(admitted.pathVariables(), admitted.target().parameters(), body, clientHost);
             return admitted.route().handler().handleRequest(request).exceptionally(Router::reportFailure);
         } catch (RuntimeException e) {
             return completedFuture(createFailureResponse(e));
@@ -82,6 +89,7 @@ record Router(RequestGuard guard, List<Route> routes) {
                     OUTCOME_STATUS_INVALID,
                     "the Expect header must be 100-continue, not " + quoteInput(expectation)));
         }
+        requireUtf8(head.uri());
         QueryStringDecoder target = new QueryStringDecoder(head.uri());
         String method =
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
@@ -99,11 +107,14 @@ record Router(RequestGuard guard, List<Route> routes) {
         return new Refused(refuseTarget(target.rawPath(), String.join(", ", allowedMethods)));
     }
 
-    private static Map<String, List<String>> decodeQuery(QueryStringDecoder target) {
+    /** The decoders of paths and queries replace what is not percent-encoded UTF-8, so that one id would become another. */
+    private static void requireUtf8(String target) {
         try {
-            return target.parameters();
-        } catch (IllegalArgumentException e) {
-            throw new InvalidInputException("malformed percent-encoding in " + quoteInput(target.rawQuery()));
+            US_ASCII.newEncoder().encode(CharBuffer.wrap(target));
+            UTF_8.newDecoder().decode(ISO_8859_1.encode(URLDecoder.decode(target, ISO_8859_1)));
+        } catch (CharacterCodingException | IllegalArgumentException e) {
+            throw new InvalidInputException("malformed percent-encoding in " + quoteInput(target)
+                    + ": every character outside ASCII must be percent-encoded as UTF-8");
         }
     }
 

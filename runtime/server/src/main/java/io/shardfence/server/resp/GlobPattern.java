@@ -21,6 +21,10 @@ record GlobPattern(ByteString pattern) {
     }
 
     boolean matches(ByteString text) {
+        if (text.isEmpty()) {
+            // In Redis a star matches the empty key only if it is the whole pattern.
+            return pattern.isEmpty() || (pattern.size() == 1 && getByte(0) == '*');
+        }
         int patternIndex = 0;
         int textIndex = 0;
         int afterStarIndex = MISMATCH;

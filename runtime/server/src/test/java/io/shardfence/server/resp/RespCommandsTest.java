@@ -174,6 +174,8 @@ class RespCommandsTest {
         "*a*b, xaybzb, true",
         "a[, a, false",
         "a**, a, true",
+        "*, '', true",
+        "**, '', false",
         "[a-], -, false",
         "[a-], ^, true",
         "[a\\-], -, true",
