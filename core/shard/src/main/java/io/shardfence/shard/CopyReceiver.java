@@ -14,6 +14,7 @@ import io.shardfence.shard.state.ShardState;
 import io.shardfence.transfer.Direction;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Puts donors' requests into the recipient's log, and answers each with the copy's cursor. */
@@ -136,6 +137,8 @@ final class CopyReceiver implements StagingQueue.Listener {
             if (!staging.addRequest(arrival)) {
                 onRefused(arrival);
             }
+        } else if (request.hasPrepare() && !staging.canPrepare(Objects.requireNonNull(copy))) {
+            onRefused(arrival);
         } else if (request.getUrgent()) {
             releasePaced(earlier -> earlier.request().getCopyId() == request.getCopyId());
             proposeRows(arrival);

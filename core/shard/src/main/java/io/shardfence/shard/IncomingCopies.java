@@ -2,13 +2,17 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
+import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.RecipientActions;
 import io.shardfence.shard.state.RecipientActions.TableRows;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,7 @@ final class IncomingCopies {
     private static final Logger LOG = LoggerFactory.getLogger(IncomingCopies.class);
 
     private final ServerContext server;
+    private final ShardState state;
     private final KeyValueStore store;
     private final Replica replica;
     private final ReplicaTables tables;
@@ -29,9 +34,11 @@ final class IncomingCopies {
     private @Nullable TableRows tableRows;
 
     private boolean pausedForIngestion;
+    private boolean rebuildRequested;
 
     IncomingCopies(ServerContext server, ShardState state, KeyValueStore store, Replica replica, ReplicaTables tables) {
         this.server = server;
+        this.state = state;
         this.store = store;
         this.replica = replica;
         this.tables = tables;
@@ -39,7 +46,7 @@ final class IncomingCopies {
         reporter = new StagingReporter(server, state, replica, tables);
     }
 
-    /** Returns false to pause applying: for the local store, or until a snapshot replaces an incomplete state. */
+    /** Returns false to pause applying for the local store. */
     boolean prepareRequest(CopyRequest request) {
         if (request.getBatch().getTo().getScanComplete() && !prepareConfirmation(request)) {
             return false;
@@ -54,14 +61,18 @@ final class IncomingCopies {
             });
             return false;
         }
-        if (actions.confirmsIncompleteCopy(request, tableRows)) {
-            LOG.warn(
-                    "shard={} needs a snapshot, because it missed a table file of the confirmed copy={}",
-                    request.getRecipient(),
-                    request.getCopyId());
-            server.env().tracer().hitProbe(ShardProbe.GAP_MET_CONFIRMATION);
-            replica.requestRebuild();
-            return false;
+        return true;
+    }
+
+    /** Returns false to pause applying until a snapshot replaces the state, if {@code directive} commits a copy that has a gap. */
+    boolean prepareDirective(Directive directive) {
+        List<Long> incompleteIds = state.getCopies().listPreparedWithGap();
+        for (CopyDirective listed : directive.getCopiesList()) {
+            if (listed.getPhase() == MovePhase.MOVE_PHASE_COMMITTED && incompleteIds.contains(listed.getCopyId())) {
+                server.env().tracer().hitProbe(ShardProbe.GAP_MET_COMMIT);
+                requestRebuild(listed.getCopyId());
+                return false;
+            }
         }
         return true;
     }
@@ -89,7 +100,16 @@ final class IncomingCopies {
         return actions.applyRewind(index, staged);
     }
 
+    boolean applyFailure(long copyId) {
+        return actions.applyFailure(copyId);
+    }
+
+    void onLeadershipChange() {
+        reporter.requestReport();
+    }
+
     void onTick(long nowMs) {
+        rebuildIfUndecided();
         tables.deleteObsoleteTables();
         reporter.onTick(nowMs);
     }
@@ -99,6 +119,32 @@ final class IncomingCopies {
         reporter.close();
         tables.close();
         pausedForIngestion = false;
+    }
+
+    /**
+     * A copy that is prepared at the end of the log may have committed, so a replica that lacks its rows must not count as recovered.
+     * A leader goes on, because it may be the only replica that can still log the copy's end.
+     */
+    private void rebuildIfUndecided() {
+        List<Long> incompleteIds = state.getCopies().listPreparedWithGap();
+        if (!incompleteIds.isEmpty()
+                && replica.getLeader() != 0
+                && replica.getLeader() != server.env().nodeId()
+                && replica.getUnappliedByteCount() == 0
+                && !replica.isReplayingLog()) {
+            requestRebuild(incompleteIds.get(0));
+        }
+    }
+
+    private void requestRebuild(long copyId) {
+        if (!rebuildRequested) {
+            rebuildRequested = true;
+            LOG.warn(
+                    "shard={} needs a snapshot, because it missed a table file of the prepared copy={}",
+                    state.getShard(),
+                    copyId);
+            replica.requestRebuild();
+        }
     }
 
     /** In the entries of data directory 3 the confirmation has a file of its own, which is therefore ingested ahead of its entry. */

@@ -102,6 +102,7 @@ final class ShardReplica implements StateMachine {
         ShardEntry next = preparation.getEntry();
         return preparation.isReady()
                 && (!next.hasCopy() || incomingCopies.prepareRequest(next.getCopy()))
+                && (!next.hasDirective() || incomingCopies.prepareDirective(next.getDirective()))
                 && (!next.hasRewind()
                         || incomingCopies.awaitIngestions(next.getRewind().getCopyId()));
     }
@@ -127,6 +128,7 @@ final class ShardReplica implements StateMachine {
             }
             case COPY -> incomingCopies.applyRequest(index, entry.getCopy());
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
+            case FAILED_COPY_ID -> incomingCopies.applyFailure(entry.getFailedCopyId());
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
             case SCRUB_STEP, SCRUB_RESULT -> true;
             case ACTION_NOT_SET ->
@@ -141,7 +143,7 @@ final class ShardReplica implements StateMachine {
         listener.onEntryApplied(accepted);
         if (replica.isLeader() && entry.hasDirective()) {
             actOnAppliedState();
-        } else if (replica.isLeader() && entry.getCopy().hasPrepare()) {
+        } else if (replica.isLeader() && (entry.getCopy().hasPrepare() || entry.hasFailedCopyId())) {
             reporter.requestReport();
         }
         followerExports.startExports(index);
@@ -175,6 +177,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void onLeadershipChange() {
+        incomingCopies.onLeadershipChange();
         if (replica.isLeader()) {
             reporter.requestBroadcast();
             actOnAppliedState();

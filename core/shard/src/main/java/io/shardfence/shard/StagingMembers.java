@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Decides which members a recipient's leader waits for. A member that misses a confirmed copy must be rebuilt, so copies
+ * Decides which members a recipient's leader waits for. A member that misses a committed copy must be rebuilt, so copies
  * pause for an absent member during a grace period, and for a rebuilding one until it has its state.
  */
 final class StagingMembers {

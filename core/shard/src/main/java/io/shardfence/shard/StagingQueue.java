@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.StagingReport;
@@ -77,6 +78,13 @@ final class StagingQueue {
         return replica.isLeader() && members.updateStatus().awaitsMember();
     }
 
+    /** Returns whether a Prepare that follows the copy's confirmation may enter the log. */
+    boolean canPrepare(Copy copy) {
+        return !copy.getCursor().getUsesTables()
+                || copy.getState() == CopyState.COPY_STATE_PREPARED
+                || reports.canPrepare(copy);
+    }
+
     void onTableReply(int peer, TableReply reply) {
         for (Queued queued : queue) {
             if (queued.staging != null && queued.staging.recordReply(peer, reply)) {
@@ -85,7 +93,7 @@ final class StagingQueue {
         }
     }
 
-    /** The gap of a present member rewinds the copy. That of an absent one would only recur. */
+    /** The gap of a present member rewinds the copy, or fails it after its confirmation. That of an absent one would only recur. */
     void onReport(int peer, StagingReport report) {
         reports.recordReport(peer, report);
         advanceTask.request();
@@ -94,9 +102,13 @@ final class StagingQueue {
             if (staged.hasGap()
                     && copy != null
                     && copy.isCurrent(staged)
+                    && (!copy.getCursor().getScanComplete() || copy.getState() == CopyState.COPY_STATE_COPYING)
                     && replica.isLeader()
                     && members.updateStatus().presentNodes().contains(peer)) {
-                proposals.proposeEntry(ShardEntry.newBuilder().setRewind(staged), Proposals.Listener.NONE);
+                ShardEntry.Builder entry = copy.getCursor().getScanComplete()
+                        ? ShardEntry.newBuilder().setFailedCopyId(copy.getId())
+                        : ShardEntry.newBuilder().setRewind(staged);
+                proposals.proposeEntry(entry, Proposals.Listener.NONE);
             }
         }
     }

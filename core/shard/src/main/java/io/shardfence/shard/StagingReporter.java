@@ -2,7 +2,9 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyGap;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.StagedCopy;
 import io.shardfence.protocol.wire.StagingReport;
@@ -10,7 +12,7 @@ import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ShardState;
 
-/** Tells a recipient's leader which unconfirmed copies this replica stores completely, and which have a gap. */
+/** Tells a recipient's leader which uncommitted copies this replica stores completely, and which have a gap. */
 final class StagingReporter {
     private static final long REPEAT_INTERVAL_MS = 200;
 
@@ -54,7 +56,7 @@ final class StagingReporter {
             CopyGap gap = state.getCopies().findGap(copy.getId());
             if (gap != null) {
                 report.addCopies(describeCopy(copy).setGap(gap));
-            } else if (copy.getCursor().getAwaitsConfirmation() && ensureDurable(copy)) {
+            } else if (isScannedByTables(copy) && ensureDurable(copy)) {
                 report.addCopies(describeCopy(copy));
             }
         }
@@ -75,6 +77,14 @@ final class StagingReporter {
             return false;
         }
         return !tables.isIngesting(copy.getId());
+    }
+
+    private static boolean isScannedByTables(Copy copy) {
+        CopyCursor cursor = copy.getCursor();
+        return cursor.getUsesTables()
+                && (cursor.getAwaitsConfirmation() || cursor.getScanComplete())
+                && (copy.getState() == CopyState.COPY_STATE_COPYING
+                        || copy.getState() == CopyState.COPY_STATE_PREPARED);
     }
 
     private static StagedCopy.Builder describeCopy(Copy copy) {

@@ -16,6 +16,9 @@ final class ScriptedReplica implements Replica {
     final Deque<ReadCallback> reads = new ArrayDeque<>();
     final Deque<Entry> proposals = new ArrayDeque<>();
     boolean leading = true;
+    /** The node that leads while this one does not, or 0. */
+    int otherLeader;
+
     List<Integer> voters = List.of(1);
     long durableAppliedIndex;
     /** The members that are not usable. */
@@ -56,7 +59,7 @@ final class ScriptedReplica implements Replica {
 
     @Override
     public int getLeader() {
-        return leading ? 1 : 0;
+        return leading ? 1 : otherLeader;
     }
 
     @Override

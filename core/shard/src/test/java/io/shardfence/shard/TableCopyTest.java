@@ -10,9 +10,11 @@ import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.StagedCopy;
@@ -20,12 +22,16 @@ import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableState;
+import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.ScriptedShard;
 import io.shardfence.shard.state.ShardRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a replica of a recipient does with the table file of a copy. It leads, and {@code PEER} and {@code THIRD} follow. */
 class TableCopyTest {
@@ -219,14 +225,82 @@ class TableCopyTest {
     }
 
     @Test
-    void replicaWithAGapTakesASnapshotInsteadOfApplyingTheConfirmation() {
-        replica.leading = false;
-        logRequest(createRequest(ABSENT_TABLE));
+    void replicaWithAGapTakesASnapshotInsteadOfApplyingTheCommit() {
+        confirmWithGap();
 
-        logRequest(createConfirmation());
+        assertStopsAtCommit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gapOfAConfirmedCopyThatIsDroppedCostsNoRebuild(boolean isPrepared) {
+        confirmWithGap();
+        if (isPrepared) {
+            logRequest(createPrepare());
+        }
+
+        replica.leading = true;
+        applyDirective(false);
+
+        assertThat(shard.getView().state().getCopies().getAll()).isEmpty();
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
+        assertThat(replica.rebuildRequested).isFalse();
+    }
+
+    @Test
+    void gapOfAPresentMemberFailsAConfirmedCopy() {
+        confirmWithGap();
+
+        replica.leading = true;
+
+        server.scheduler.waitUntil(() -> getCopy().getState() == CopyState.COPY_STATE_MISMATCH, 10_000);
+        assertThat(shard.getCompleteIndex()).isEqualTo(Long.MAX_VALUE);
+        assertThat(replica.rebuildRequested).isFalse();
+    }
+
+    @Test
+    void prepareNeedsTheCurrentReportsOfAQuorum() {
+        ingestTable();
+        assertThat(tryToConfirm(PEER, THIRD)).isTrue();
+        replica.incarnations.putAll(Map.of(PEER, 1L, THIRD, 1L));
+        shard.onCopyRequest(PEER, createPrepare());
+        server.scheduler.runFor(1_000);
+        assertThat(getCopy().getState()).isEqualTo(CopyState.COPY_STATE_COPYING);
+
+        shard.onStagingReport(
+                PEER,
+                StagingReport.newBuilder()
+                        .setIncarnation(1)
+                        .addCopies(describeCopy())
+                        .build());
+        shard.onCopyRequest(PEER, createPrepare());
+
+        server.scheduler.waitUntil(() -> getCopy().getState() == CopyState.COPY_STATE_PREPARED, 10_000);
+    }
+
+    @Test
+    void leaderWithAGapInAPreparedCopyIssuesNoReceiptAndKeepsItsState() {
+        confirmWithGap();
+        logRequest(createPrepare());
+
+        replica.leading = true;
+        server.scheduler.runFor(1_000);
+
+        assertThat(getCopy().getState()).isEqualTo(CopyState.COPY_STATE_PREPARED);
+        assertThat(shard.getView().state().createCopyReport(getCopy()).getState())
+                .isEqualTo(CopyState.COPY_STATE_MISMATCH);
+        assertThat(replica.rebuildRequested).isFalse();
+    }
+
+    @Test
+    void followerWithAGapTakesASnapshotOnlyOnceTheCopyMayHaveCommitted() {
+        replica.otherLeader = PEER;
+        confirmWithGap();
+        assertThat(replica.rebuildRequested).isFalse();
+
+        logRequest(createPrepare());
 
         assertThat(replica.rebuildRequested).isTrue();
-        assertThat(getCursor().getScanComplete()).isFalse();
     }
 
     @Test
@@ -234,10 +308,11 @@ class TableCopyTest {
         CopyRequest.Builder request = createRequest(ABSENT_TABLE).toBuilder();
         request.getBatchBuilder().getToBuilder().clearAwaitsConfirmation().setScanComplete(true);
 
+        replica.leading = false;
+
         logRequest(request.build());
 
-        assertThat(replica.rebuildRequested).isTrue();
-        assertThat(getCursor().getScanComplete()).isFalse();
+        assertStopsAtCommit();
     }
 
     @Test
@@ -257,8 +332,43 @@ class TableCopyTest {
         applyRequest(createConfirmation());
         server.scheduler.runFor(100);
 
+        assertStopsAtCommit();
+    }
+
+    private void confirmWithGap() {
+        replica.leading = false;
+        logRequest(createRequest(ABSENT_TABLE));
+        logRequest(createConfirmation());
+        assertThat(getCursor().getScanComplete()).isTrue();
+    }
+
+    private void assertStopsAtCommit() {
+        logRequest(createPrepare());
+        assertThat(replica.rebuildRequested).isFalse();
+        Directive.Builder commit = Directive.newBuilder()
+                .setTerm(1)
+                .setSequence(++sequence)
+                .setChunkCount(CHUNK_COUNT)
+                .addCopies(ScriptedShard.createCopy(COPY_ID, 0, 1, 1, MovePhase.MOVE_PHASE_COMMITTED));
+        replica.proposals.add(new ScriptedReplica.Entry(
+                ShardEntry.newBuilder().setDirective(commit).build().toByteString(), null));
+        server.scheduler.runFor(100);
+
         assertThat(replica.rebuildRequested).isTrue();
-        assertThat(getCursor().getScanComplete()).isFalse();
+        assertThat(getCopy().getState()).isEqualTo(CopyState.COPY_STATE_PREPARED);
+    }
+
+    private static CopyRequest createPrepare() {
+        return CopyRequest.newBuilder()
+                .setRecipient(1)
+                .setCopyId(COPY_ID)
+                .setUrgent(true)
+                .setPrepare(PrepareMove.newBuilder().setMoveId(1))
+                .build();
+    }
+
+    private Copy getCopy() {
+        return shard.getView().state().getCopies().findById(COPY_ID);
     }
 
     /** Returns before the store reports the failure. */
@@ -366,6 +476,6 @@ class TableCopyTest {
     }
 
     private CopyCursor getCursor() {
-        return shard.getView().state().getCopies().findById(COPY_ID).getCursor();
+        return getCopy().getCursor();
     }
 }

@@ -54,6 +54,8 @@ enum Bounds {
     MISSED_FILES(TABLES, "missedFileCount = 2"),
     REPLAYED_FILES(TABLES, "fileCount = 1; missedFileCount = 1; crashCount = 1"),
     TWO_LOST_DISKS(TABLES, "fileCount = 1; missedFileCount = 2; diskLossCount = 2"),
+    UNCOMMITTED_COPY(
+            TABLES, "fileCount = 1; missedFileCount = 1; diskLossCount = 2; commitsAtOnce = false; mayAbort = true"),
     SILENT_RECIPIENT(TABLES, "missedFileCount = 1; silenceCount = 1; writeCount = 1; compactsLog = true"),
     FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),

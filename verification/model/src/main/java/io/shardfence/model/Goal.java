@@ -21,6 +21,7 @@ enum Goal {
     LOST_DISK_IS_REBUILT(Bounds.LAGGING_REPLICAS, "LostDiskIsRebuilt"),
     REWOUND_COPY_IS_CONFIRMED(Bounds.MISSED_FILES, "RewoundCopyIsConfirmed"),
     REPLICA_IS_REBUILT(Bounds.FULL_RECIPIENT, "ReplicaIsRebuilt"),
+    COPY_WITH_GAP_IS_DROPPED(Bounds.UNCOMMITTED_COPY, "CopyWithGapIsDropped"),
     REPLAY_FINDS_ROWS(Bounds.REPLAYED_FILES, "ReplayFindsRows"),
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     PAUSED_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PausedMoveIsAcknowledged"),

@@ -83,7 +83,19 @@ public enum Race implements KnownRace {
     CONFIRMATION_WITHOUT_QUORUM(Bounds.TWO_LOST_DISKS, "ReplicasCatchUp", "One report confirms a copy."),
     GAP_IS_NOT_REWOUND(Bounds.MISSED_FILES, "ReplicasCatchUp", "The leader ignores the gaps of its members."),
     REWIND_KEEPS_ROWS(Bounds.MISSED_FILES, "RowsAreExact", "A rewind leaves the rows of the replaced files."),
-    GAP_PASSES_CONFIRMATION(Bounds.MISSED_FILES, "RowsAreExact", "A replica with a gap applies the confirmation."),
+    GAP_PASSES_COMMIT(Bounds.MISSED_FILES, "RowsAreExact", "A replica with a gap applies the commit."),
+    GAP_STOPS_AT_CONFIRMATION(
+            Bounds.UNCOMMITTED_COPY,
+            "ReplicasCatchUp",
+            "A replica with a gap needs a snapshot for a copy that may never commit."),
+    CONFIRMED_GAP_IS_IGNORED(
+            Bounds.UNCOMMITTED_COPY,
+            "ReplicasCatchUp",
+            "The leader keeps a confirmed copy of which a member has a gap."),
+    PREPARE_WITHOUT_REPORTS(
+            Bounds.UNCOMMITTED_COPY, "ReplicasCatchUp", "A copy is prepared on the reports of its confirmation."),
+    PREPARED_GAP_IS_IGNORED(
+            Bounds.UNCOMMITTED_COPY, "ReplicasCatchUp", "A replica with a gap in a prepared copy counts as recovered."),
     SNAPSHOT_OMITS_GAP(
             Bounds.SILENT_RECIPIENT, "RowsAreExact", "A snapshot of an incomplete copy arrives as a complete one."),
     GAP_PREVENTS_SNAPSHOT(

@@ -12,6 +12,8 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.raft.RaftProbe;
 import io.shardfence.shard.state.ShardProbe;
@@ -120,6 +122,69 @@ class StagedCopyTest {
 
         assertThat(simulation.readStatus().getProblemsList()).isEmpty();
         assertThat(countHits(RaftProbe.SNAPSHOT_INSTALLED)).isZero();
+    }
+
+    /** Seed 827173 of 0.5.0. No replica has the rows of the confirmed copy in the end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uncommittedCopyDoesNotCostTheShardWhenItsHoldersLoseTheirDisksInTurn(boolean aborts) {
+        boolean[] blocksPrepare = {true};
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        !blocksPrepare[0] || !message.getCopyRequest().hasPrepare());
+        Runnable restartFollower = NodeFaults.crashNode(follower);
+        beginReshard();
+        simulation.waitUntil(
+                "the copy is confirmed",
+                () -> recipients.subList(0, 2).stream()
+                        .allMatch(node -> node.findShardState(1).getCopies().getAll().stream()
+                                .anyMatch(copy -> copy.getCursor().getScanComplete())));
+        simulation.requireOutcome(
+                aborts ? Commands.createAbort("abort", "job", false) : Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> !blocksPrepare[0]
+                        || message.getRaft().getMessagesList().stream().noneMatch(RaftMessage::hasSnapshotReply));
+
+        restartFollower.run();
+        for (SimulatedNode holder : recipients.subList(0, 2)) {
+            cluster.getScheduler().runFor(TIMEOUT_MS);
+            holder.replaceDisk(new FakeDisk(cluster.getScheduler()));
+            holder.getDisk().setCapacity(CAPACITY_BYTES);
+            holder.start();
+        }
+        blocksPrepare[0] = false;
+        simulation.startCluster();
+
+        if (aborts) {
+            simulation.requireOutcome(Commands.createReshard("again", "0%..100%", List.of(1)), OUTCOME_STATUS_OK);
+        } else {
+            simulation.requireOutcome(Commands.createStart("resume"), OUTCOME_STATUS_OK);
+        }
+        waitForCommit(aborts ? "again" : "job");
+        recipients.forEach(this::waitForAllRows);
+    }
+
+    /** Seed 7002308 of 0.5.0, except that the second disk fails only once the first is usable, as the limit on wrong disks requires. */
+    @Test
+    void committedCopySurvivesAnAbsentMemberAndOldDisksOfItsHoldersInTurn() {
+        List<FakeDisk> oldDisks =
+                recipients.stream().map(node -> node.getDisk().copy()).toList();
+        follower.getProcess().crash();
+        beginReshard();
+        waitForCommit();
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+
+        for (int index = 0; index < 2; index++) {
+            SimulatedNode holder = recipients.get(index);
+            holder.replaceDisk(oldDisks.get(index));
+            simulation.waitUntil(holder + " is not usable", () -> !isUsable(holder));
+            holder.start();
+            follower.start();
+            simulation.waitUntil(holder + " is usable", () -> isUsable(holder));
+            assertThat(KeySpace.countRows(holder.findShardState(1))).isEqualTo(ROW_COUNT);
+        }
+
+        recipients.forEach(this::waitForAllRows);
     }
 
     @Test
@@ -341,6 +406,17 @@ class StagedCopyTest {
         ByteString key = ByteString.copyFromUtf8("row" + index);
         return simulation.awaitResult(callback ->
                 simulation.getOperator().getClient().client().execute(kind, key, value, TIMEOUT_MS, callback));
+    }
+
+    /** Returns whether a running leader of shard 1 reports {@code member} as usable. */
+    private boolean isUsable(SimulatedNode member) {
+        return recipients.stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getRaftHost().describeLedGroups().stream())
+                .filter(group -> group.getGroup() == 1)
+                .flatMap(group -> group.getMembersList().stream())
+                .anyMatch(health ->
+                        health.getNode() == member.getId() && health.getState() == ReplicaState.REPLICA_STATE_USABLE);
     }
 
     private long countHits(Enum<?> probe) {

@@ -146,7 +146,7 @@ final class Cutover {
     private void restartCopy(TrackedCopy tracked) {
         if (tracked.stage != MoveStage.NO_MOVE && tracked.stage.isBefore(MoveStage.DECIDING)) {
             LOG.warn(
-                    "a batch was damaged, the donor has lost entries or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
+                    "a batch was damaged, a replica missed a file, the donor has lost entries or the receipts differ, so the copy is dropped: term={} move={} donor={} recipient={}",
                     context.term(),
                     tracked.moveId,
                     tracked.copy.getDonor(),

@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.ShardCheckpoint;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,15 @@ public final class Copies {
         return gaps.isEmpty() ? null : gaps.get(copyId);
     }
 
+    /** Returns the prepared copies of which this replica lacks rows. Each may have committed. */
+    public List<Long> listPreparedWithGap() {
+        return gaps.isEmpty()
+                ? List.of()
+                : gaps.keySet().stream()
+                        .filter(copyId -> copiesById.get(copyId.longValue()).state == CopyState.COPY_STATE_PREPARED)
+                        .toList();
+    }
+
     /** Returns the log index up to which this replica has no gap. */
     public long getCompleteIndex() {
         long index = Long.MAX_VALUE;
@@ -72,6 +82,10 @@ public final class Copies {
     /** Forgets the copy's gap unless it precedes {@code rewound}. */
     void removeGapFrom(CopyGap rewound) {
         gaps.computeIfPresent(rewound.getCopyId(), (unused, gap) -> gap.getIndex() < rewound.getIndex() ? gap : null);
+    }
+
+    void removeGap(long copyId) {
+        gaps.remove(copyId);
     }
 
     void saveCheckpoint(ShardCheckpoint.Builder checkpoint) {
@@ -92,7 +106,7 @@ public final class Copies {
 
     void remove(Copy copy) {
         copiesById.remove(copy.getId());
-        gaps.remove(copy.getId());
+        removeGap(copy.getId());
     }
 
     private record IndexedRange(int end, Copy copy) {}

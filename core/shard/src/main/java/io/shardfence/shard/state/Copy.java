@@ -104,11 +104,9 @@ public final class Copy {
         return cursor;
     }
 
-    /** Returns whether {@code staged} describes this copy, and no rewind or confirmation has been applied since. */
+    /** Returns whether {@code staged} describes this copy, and no rewind has been applied since. */
     public boolean isCurrent(StagedCopy staged) {
-        return staged.getCopyId() == getId()
-                && staged.getRewindIndex() == cursor.getRewindIndex()
-                && !cursor.getScanComplete();
+        return staged.getCopyId() == getId() && staged.getRewindIndex() == cursor.getRewindIndex();
     }
 
     /** Returns whether the recipient can never again apply a batch of the scan that begins at {@code from}. */

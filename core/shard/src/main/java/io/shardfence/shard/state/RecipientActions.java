@@ -82,23 +82,24 @@ public final class RecipientActions {
         }
     }
 
-    /**
-     * Returns whether {@code request} confirms a copy of which this replica lacks rows, so that it must not be applied here. In the
-     * entries of data directory 3, the batch of the last file is the confirmation.
-     */
-    public boolean confirmsIncompleteCopy(CopyRequest request, TableRows tableRows) {
-        Copy copy = state.copies.findById(request.getCopyId());
-        return copy != null
-                && (state.copies.findGap(copy.getId()) != null
-                        || (request.getBatch().hasTable() && tableRows == TableRows.MISSING))
-                && request.getBatch().getTo().getScanComplete()
-                && acceptsBatch(copy, request.getBatch());
+    /** Makes sure that a confirmed copy never commits, so that its gaps no longer matter. A prepared one may have committed. */
+    public boolean applyFailure(long copyId) {
+        Copy copy = state.copies.findById(copyId);
+        if (copy == null || copy.state != CopyState.COPY_STATE_COPYING) {
+            return false;
+        }
+        state.env.tracer().hitProbe(ShardProbe.CONFIRMED_COPY_FAILED);
+        LOG.warn("shard={} copy={} will restart, because a replica lacks one of its table files", state.shard, copyId);
+        copy.state = CopyState.COPY_STATE_MISMATCH;
+        state.copies.removeGap(copyId);
+        state.markCheckpointChanged();
+        return true;
     }
 
     /** Deletes the staged rows from the reported gap onward, so that the donor sends them again. {@code index} is the entry's. */
     public boolean applyRewind(long index, StagedCopy staged) {
         Copy copy = state.copies.findById(staged.getCopyId());
-        if (copy == null || !copy.isCurrent(staged)) {
+        if (copy == null || !copy.isCurrent(staged) || copy.cursor.getScanComplete()) {
             return false;
         }
         state.env.tracer().hitProbe(ShardProbe.COPY_REWOUND);

@@ -265,6 +265,9 @@ public final class ShardState {
                 .setBatchCount(copy.batchCount);
         if (copy.isFrozen()) {
             report.setFreezePosition(copy.changeCount).setLastChange(copy.lastChange);
+        } else if (copy.state == CopyState.COPY_STATE_PREPARED && copies.findGap(copy.getId()) != null) {
+            // Possibly no replica has the rows, so this one issues no receipt.
+            report.setState(CopyState.COPY_STATE_MISMATCH);
         } else if (copy.state == CopyState.COPY_STATE_PREPARED) {
             report.setFreezePosition(copy.cursor.getChangeCount()).setLastChange(copy.cursor.getLastChange());
         }

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,6 +27,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class ShardInvariants implements ClusterObserver {
     private final CommittedState committed;
     private final Set<Long> damagedCopies;
+    /** The copies that are in state MISMATCH because of a gap, not of a checksum. */
+    private final Set<Long> failedCopies = new TreeSet<>();
+
     private final Map<Integer, NewestState> shards = new TreeMap<>();
 
     /** {@code position} is the freeze position of a frozen or prepared copy. */
@@ -45,12 +49,17 @@ public final class ShardInvariants implements ClusterObserver {
     @Override
     public void onShardEntry(SimulatedNode node, ShardState state, ShardEntry entry, boolean accepted) {
         NewestState newest = getNewestState(state.getShard());
+        if (accepted && entry.hasFailedCopyId()) {
+            failedCopies.add(entry.getFailedCopyId());
+        }
         Map<Long, CopyStatus> copies = new TreeMap<>();
         for (Copy copy : state.getCopies().getAll()) {
             long position =
                     copy.isOutgoing() ? copy.getChangeCount() : copy.getCursor().getChangeCount();
             copies.put(copy.getId(), new CopyStatus(copy.getMoveId(), copy.getState(), position));
-            if (copy.getState() == CopyState.COPY_STATE_MISMATCH && !damagedCopies.contains(copy.getId())) {
+            if (copy.getState() == CopyState.COPY_STATE_MISMATCH
+                    && !damagedCopies.contains(copy.getId())
+                    && !failedCopies.contains(copy.getId())) {
                 throw new Violation(
                         "ExactCopy",
                         "the checksum of copy " + copy.getId() + " on shard " + state.getShard()
