@@ -33,5 +33,4 @@ The token is the version of the coordinator's restore record. Each of three rule
 
 ## Not covered
 
-Snapshots that an operator takes by hand during one stop, some before a whole restore and some after it, verify as a set. They keep promise 6.
 The simulator's restorer repeats the steps of `Restore`, which blocks and so cannot run there; tests on real processes cover that class.

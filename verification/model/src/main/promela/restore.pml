@@ -1,6 +1,6 @@
 /*
  * The restore fence: two shards with one backed-up row each, restorers that may halt or overtake
- * each other at any step, and a user who reads and deletes.
+ * each other at any step, and a user who reads, deletes, and writes before the first load.
  *
  * A directive is the version of the restore record that it lists. The term fence applies directives
  * in order, so a shard may skip to any version that the coordinator has had.
@@ -16,23 +16,25 @@
 bool mayAbandon;
 
 mtype = {
-  NoPartialRestore, RestoredRowsAreExact,
+  NoPartialRestore, RestoredRowsAreExact, UserRowsAreKept,
   ResumedRestoreFinishes /* reachability goal */
 };
 mtype = {
   load_before_fence,     /* a restore loads before every shard has its token */
   former_restorer_loads, /* a shard that serves users also serves a restore */
-  unversioned_begin      /* a delayed begin fences a cluster that serves again */
+  unversioned_begin,     /* a delayed begin fences a cluster that serves again */
+  resume_skips_check     /* a resumed restore loads although no run has found the cluster empty */
 };
-mtype = { idle, hasRead, hasBegun, loading, ended };
+mtype = { idle, hasRead, hasBegun, checking, loading, ended };
 
 byte version;
 bool isUnfinished, isFinished;
+bool isLoadingStage;
 byte tokens[2 * RESTORERS + 2]; /* by version */
 byte shardVersions[SHARDS];
-bool hasRow[SHARDS];
+bool hasRow[SHARDS], hasUserRow[SHARDS];
 
-typedef Restorer { mtype step = idle; byte token; byte loadedShards }
+typedef Restorer { mtype step = idle; byte token; bool mayLoad; byte emptyShards; byte loadedShards }
 Restorer restorers[RESTORERS];
 
 /* History variables. */
@@ -51,12 +53,13 @@ inline BeginRestore(id) {
   me.token = version;
   tokens[version] = version;
   isUnfinished = true;
+  isLoadingStage = me.mayLoad;
   me.step = hasBegun
 }
 
 inline EndRestore(finishes) {
   printf("STEP EndRestore finishes=%d\n", finishes);
-  markGoal(ResumedRestoreFinishes, finishes && version > 1);
+  markGoal(ResumedRestoreFinishes, finishes && version > 2);
   version++;
   isUnfinished = false;
   isFinished = finishes
@@ -69,10 +72,14 @@ inline ApplyDirective(shard, listedVersion) {
   shardVersions[shard] = listedVersion
 }
 
+#define canCheck(shard) (me.step == checking && tokenOf(shard) == me.token)
+#define isEmpty(shard) (!hasRow[shard] && !hasUserRow[shard])
+
 #define canLoad(shard) \
   (me.step == loading && (tokenOf(shard) == me.token || (HAS_RACE(former_restorer_loads) && tokenOf(shard) == 0)))
 inline Load(id, shard) {
   printf("STEP Load restorer=%d shard=%d\n", id, shard);
+  check(UserRowsAreKept, !hasUserRow[shard]);
   hasRow[shard] = true;
   hasLoadingBegun = true;
   me.loadedShards = me.loadedShards | BIT(shard)
@@ -82,6 +89,11 @@ inline Read(shard) {
   printf("STEP Read shard=%d\n", shard);
   check(NoPartialRestore, !(hasLoadingBegun && isUnfinished) || isFinished);
   check(RestoredRowsAreExact, (isDeleted[shard] -> !hasRow[shard] : hasRow[shard] || !isFinished))
+}
+
+inline Write(shard) {
+  printf("STEP Write shard=%d\n", shard);
+  hasUserRow[shard] = true
 }
 
 inline Delete(shard) {
@@ -94,11 +106,19 @@ inline Delete(shard) {
 
 proctype RestoreCommand(byte id) {
   do
-  :: ACTION(me.step == idle && (version == 0 || isUnfinished), me.token = version + 1; me.step = hasRead)
+  :: ACTION(me.step == idle && (version == 0 || isUnfinished),
+         me.token = version + 1;
+         me.mayLoad = isLoadingStage || (HAS_RACE(resume_skips_check) && isUnfinished);
+         me.step = hasRead)
   :: ACTION(me.step == hasRead && (me.token == version + 1 || HAS_RACE(unversioned_begin)), BeginRestore(id))
   :: ACTION(me.step == hasBegun &&
             ((shardVersions[0] >= me.token && shardVersions[1] >= me.token) || HAS_RACE(load_before_fence)),
-         me.step = loading)
+         me.step = (me.mayLoad -> loading : checking))
+  :: ACTION(canCheck(0) && isEmpty(0), me.emptyShards = me.emptyShards | BIT(0))
+  :: ACTION(canCheck(1) && isEmpty(1), me.emptyShards = me.emptyShards | BIT(1))
+  :: ACTION(((canCheck(0) && !isEmpty(0)) || (canCheck(1) && !isEmpty(1))) && me.token == version,
+         EndRestore(false); me.step = ended)
+  :: ACTION(me.step == checking && me.emptyShards == 3, me.token++; me.mayLoad = true; me.step = hasRead)
   :: ACTION(canLoad(0), Load(id, 0))
   :: ACTION(canLoad(1), Load(id, 1))
   :: ACTION(me.step == loading && me.loadedShards == 3 && me.token == version, EndRestore(true); me.step = ended)
@@ -111,6 +131,7 @@ proctype Shard(byte shard) {
   :: ACTION(shardVersions[shard] < version, ApplyDirective(shard, version))
   :: ACTION(tokenOf(shard) == 0, Read(shard))
   :: ACTION(tokenOf(shard) == 0 && hasRow[shard], Delete(shard))
+  :: ACTION(tokenOf(shard) == 0 && !hasLoadingBegun, Write(shard))
   :: ACTION(shard == 0 && mayAbandon && isUnfinished, EndRestore(false))
   od
 }

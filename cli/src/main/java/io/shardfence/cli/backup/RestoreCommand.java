@@ -9,6 +9,7 @@ import io.shardfence.backup.job.RepositoryRestore;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ExitCodes;
+import io.shardfence.cli.support.OutcomeText;
 import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,9 +76,13 @@ public final class RestoreCommand extends ChangeCommand {
                     new RepositoryRestore(admin, repository, manifest, getTimeout(), this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));
             Restore.Result result = restoreBackup(admin, source);
+            Map<String, Object> tree = BackupReports.createResultTree(repository, manifest);
+            if (result == Restore.Result.REPLAYED) {
+                return reportResult(result, tree, verb -> verb + " " + BackupReports.formatBackup(manifest));
+            }
             return reportResult(
                     result,
-                    BackupReports.addCounts(BackupReports.createResultTree(repository, manifest), source.getCounter()),
+                    BackupReports.addCounts(tree, source.getCounter()),
                     verb -> verb + " " + BackupReports.formatBackup(manifest) + ": "
                             + BackupReports.formatCounts(source.getCounter()));
         }
@@ -86,14 +91,16 @@ public final class RestoreCommand extends ChangeCommand {
     private Restore.Result restoreBackup(AdminClient admin, RestoreSource source)
             throws IOException, InterruptedException {
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            return Restore.restoreBackup(admin, client, source);
+            return Restore.restoreBackup(admin, client, source, getId("restore"));
         }
     }
 
     private int reportResult(Restore.Result result, Map<String, Object> tree, UnaryOperator<String> formatWithVerb) {
         tree.put("result", result.name().toLowerCase(Locale.ROOT));
         String verb = result == Restore.Result.ALREADY_RESTORED ? "the cluster already holds exactly" : "restored";
-        printResult(tree, () -> formatWithVerb.apply(verb));
+        boolean replayed = result == Restore.Result.REPLAYED;
+        tree.put("replayed", replayed);
+        printResult(tree, () -> formatWithVerb.apply(verb) + (replayed ? "\n" + OutcomeText.REPLAY_NOTE : ""));
         return ExitCodes.OK;
     }
 }

@@ -9,7 +9,7 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 
 /** Describes outcomes for a terminal. */
 public final class OutcomeText {
-    static final String REPLAY_NOTE = "This is the recorded outcome of an earlier command with this id.";
+    public static final String REPLAY_NOTE = "This is the recorded outcome of an earlier command with this id.";
 
     private static final int MAX_LISTED_BLOCKERS = 10;
 

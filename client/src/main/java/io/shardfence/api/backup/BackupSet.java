@@ -79,13 +79,13 @@ public final class BackupSet implements RestoreSource {
     }
 
     @Override
-    public void loadRows(ShardfenceClient loader, long restoreToken, boolean resuming)
-            throws IOException, InterruptedException {
+    public void loadRows(ShardfenceClient loader, long restoreToken) throws IOException, InterruptedException {
+        writeMissingRows(loader);
+    }
+
+    @Override
+    public void writeMissingRows(ShardfenceClient loader) throws IOException, InterruptedException {
         RowLoader.writeMissingRows(loader, listRowSources());
-        // Release 0.2.0 had no fence, so users may have written during a restore that it began.
-        if (resuming) {
-            KeyCounter.requireNoOtherRows(loader, getRowCount());
-        }
     }
 
     @Override

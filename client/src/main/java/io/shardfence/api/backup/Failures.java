@@ -20,6 +20,14 @@ public final class Failures {
         return createFailure(OutcomeStatus.OUTCOME_STATUS_RETRYABLE, reason);
     }
 
+    /** For a failed request of a restore that has begun. A refusal would say that the restore had no effect. */
+    public static AdminException createRestoreInterruption(Outcome cause) {
+        return new AdminException(cause.toBuilder()
+                .setStatus(OutcomeStatus.OUTCOME_STATUS_RETRYABLE)
+                .setReason("the restore may be unfinished, so repeat it: " + cause.getReason())
+                .build());
+    }
+
     public static void requireOk(Outcome outcome) {
         if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
             throw new AdminException(outcome);

@@ -4,14 +4,17 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
-import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeQuery;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.RestoreState;
-import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
-import java.util.List;
 import java.util.UUID;
 
 /**
@@ -23,17 +26,23 @@ public final class Restore {
 
     private final AdminClient admin;
     private final RestoreSource backup;
-    private final String id = "restore-" + UUID.randomUUID();
+    /** The id of the finish command, which all runs of one restore share. */
+    private final String id;
+    /** The prefix of the ids of this run's other commands. */
+    private final String runId = "restore-" + UUID.randomUUID();
 
     /** What a successful restore had to do. */
     public enum Result {
         RESTORED,
         RESUMED,
         /** An earlier restore had finished, and the cluster still holds exactly the backup's rows. */
-        ALREADY_RESTORED
+        ALREADY_RESTORED,
+        /** A restore with the same id had finished. No row was read or written. */
+        REPLAYED
     }
 
-    private Restore(AdminClient admin, RestoreSource backup) {
+    private Restore(AdminClient admin, RestoreSource backup, String id) {
+        this.id = id;
         this.admin = admin;
         this.backup = backup;
     }
@@ -46,7 +55,13 @@ public final class Restore {
      */
     public static Result restoreBackup(AdminClient admin, ShardfenceClient client, RestoreSource backup)
             throws IOException, InterruptedException {
-        return new Restore(admin, backup).runRestore(client);
+        return restoreBackup(admin, client, backup, "restore-" + UUID.randomUUID());
+    }
+
+    /** As above. A success is recorded under {@code id}, and a later call with that id changes nothing. */
+    public static Result restoreBackup(AdminClient admin, ShardfenceClient client, RestoreSource backup, String id)
+            throws IOException, InterruptedException {
+        return new Restore(admin, backup, id).runRestore(client);
     }
 
     /** Ends the unfinished restore, so that the cluster serves the rows that it has. Rejected if there is none. */
@@ -58,14 +73,13 @@ public final class Restore {
     }
 
     private Result runRestore(ShardfenceClient client) throws IOException, InterruptedException {
-        StatusReply status = admin.getStatus();
-        RestoreRecord latest = status.getRestore();
-        // Version 0.2.0 marked an unfinished restore by a hold.
-        List<String> markerStopIds = status.getHoldsList().stream()
-                .map(Hold::getStopId)
-                .filter(stopId -> stopId.startsWith("restore-" + backup.getDigest()))
-                .toList();
-        boolean resuming = Restores.isUnfinished(latest) || !markerStopIds.isEmpty();
+        // The version is read first, so that a finish after the lookup of the id makes the begin fail.
+        RestoreRecord latest = admin.getStatus().getRestore();
+        if (isIdRecorded()) {
+            Failures.requireOk(finishRestore(latest.getVersion()));
+            return Result.REPLAYED;
+        }
+        boolean resuming = Restores.isUnfinished(latest);
         if (!resuming && KeyCounter.hasMoreKeysThan(client, 0)) {
             if (latest.getState() != RestoreState.RESTORE_STATE_FINISHED
                     || !latest.getBackup().equals(backup.getDigest())) {
@@ -73,45 +87,74 @@ public final class Restore {
             }
             backup.compareRows(client);
             KeyCounter.requireNoOtherRows(client, backup.getRowCount());
+            requireLaterStep(finishRestore(latest.getVersion()));
             return Result.ALREADY_RESTORED;
         }
-        long token = beginRestore(latest.getVersion());
-        markerStopIds.forEach(stopId -> admin.releaseStop(stopId + "-end", stopId));
-        try (ShardfenceClient loader = client.connectForRestore(token)) {
-            loadRows(loader, token, resuming);
+        RestoreStage stage = resuming ? latest.getStage() : RestoreStage.RESTORE_STAGE_CHECKING;
+        Failures.requireOk(beginRestore(latest.getVersion(), stage));
+        long token = latest.getVersion() + 1;
+        if (stage == RestoreStage.RESTORE_STAGE_CHECKING) {
+            requireEmptyCluster(client, token);
+            stage = RestoreStage.RESTORE_STAGE_LOADING;
+            requireLaterStep(beginRestore(token, stage));
+            token++;
         }
-        Command.Builder finish = Command.newBuilder().setId(id + "-finish");
-        finish.getFinishRestoreBuilder().setVersion(token);
-        requireSuccess(finish);
+        try (ShardfenceClient loader = client.connectForRestore(token)) {
+            if (stage == RestoreStage.RESTORE_STAGE_LOADING) {
+                backup.loadRows(loader, token);
+            } else {
+                backup.writeMissingRows(loader);
+                KeyCounter.requireNoOtherRows(loader, backup.getRowCount());
+            }
+        }
+        requireLaterStep(finishRestore(token));
         return resuming ? Result.RESUMED : Result.RESTORED;
     }
 
-    /** Returns the restore token, once every shard requires it. */
-    private long beginRestore(long expectedVersion) {
+    private boolean isIdRecorded() {
+        AdminReply reply = admin.sendRequest(AdminRequest.newBuilder()
+                .setOutcome(OutcomeQuery.newBuilder().setId(id))
+                .build());
+        if (reply.hasError() && reply.getError().getStatus() != OutcomeStatus.OUTCOME_STATUS_NOT_FOUND) {
+            throw new AdminException(reply.getError());
+        }
+        return !reply.hasError();
+    }
+
+    /** After an OK, every shard requires the restore token {@code expectedVersion + 1}. */
+    private Outcome beginRestore(long expectedVersion, RestoreStage stage) {
         String source = backup.getLocation();
-        Command.Builder begin = Command.newBuilder().setId(id);
+        Command.Builder begin = Command.newBuilder().setId(runId + "-begin-" + expectedVersion);
         begin.getBeginRestoreBuilder()
                 .setBackup(backup.getDigest())
                 .setSource(source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH)))
-                .setExpectedVersion(expectedVersion);
-        requireSuccess(begin);
-        return expectedVersion + 1;
+                .setExpectedVersion(expectedVersion)
+                .setStage(stage);
+        return admin.executeCommand(begin.build()).getOutcome();
     }
 
-    private void loadRows(ShardfenceClient loader, long token, boolean resuming)
-            throws IOException, InterruptedException {
-        if (!resuming && KeyCounter.hasMoreKeysThan(loader, 0)) {
-            // A client wrote between the first check and the fence. Nothing was loaded, so the cluster is whole.
-            Command.Builder abandon = Command.newBuilder().setId(id + "-abandon");
-            abandon.getAbandonRestoreBuilder().setVersion(token);
-            requireSuccess(abandon);
-            throw createNotEmptyFailure();
+    /** Abandons the restore if a client wrote before the fence. No run has loaded a row, so the cluster is whole. */
+    private void requireEmptyCluster(ShardfenceClient client, long token) throws IOException, InterruptedException {
+        try (ShardfenceClient scanner = client.connectForRestore(token)) {
+            if (KeyCounter.hasMoreKeysThan(scanner, 0)) {
+                Command.Builder abandon = Command.newBuilder().setId(runId + "-abandon");
+                abandon.getAbandonRestoreBuilder().setVersion(token);
+                requireLaterStep(admin.executeCommand(abandon.build()).getOutcome());
+                throw createNotEmptyFailure();
+            }
         }
-        backup.loadRows(loader, token, resuming);
     }
 
-    private void requireSuccess(Command.Builder command) {
-        Failures.requireOk(admin.executeCommand(command.build()).getOutcome());
+    private Outcome finishRestore(long version) {
+        Command.Builder finish = Command.newBuilder().setId(id);
+        finish.getFinishRestoreBuilder().setVersion(version).setBackup(backup.getDigest());
+        return admin.executeCommand(finish.build()).getOutcome();
+    }
+
+    private static void requireLaterStep(Outcome outcome) {
+        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            throw Failures.createRestoreInterruption(outcome);
+        }
     }
 
     private static AdminException createNotEmptyFailure() {

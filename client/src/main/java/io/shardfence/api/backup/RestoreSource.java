@@ -11,9 +11,11 @@ public interface RestoreSource {
     /** Returns where the backup is, for the operator. */
     String getLocation();
 
-    /** Writes every row. With {@code resuming}, the cluster may have some of them. */
-    void loadRows(ShardfenceClient loader, long restoreToken, boolean resuming)
-            throws IOException, InterruptedException;
+    /** Writes every row into a cluster that has none but rows of this backup. It may overwrite those. */
+    void loadRows(ShardfenceClient loader, long restoreToken) throws IOException, InterruptedException;
+
+    /** Overwrites no row, and fails as {@code rejected} if one exists with another value. */
+    void writeMissingRows(ShardfenceClient loader) throws IOException, InterruptedException;
 
     /** Writes nothing, and fails as {@code rejected} unless the cluster has every row. */
     void compareRows(ShardfenceClient client) throws IOException, InterruptedException;

@@ -28,7 +28,7 @@ public final class RowLoader {
     }
 
     /** Overwrites no row: one that exists must equal the backup's. Each source is in row order. */
-    static void writeMissingRows(ShardfenceClient client, List<RowSource> sources)
+    public static void writeMissingRows(ShardfenceClient client, List<RowSource> sources)
             throws IOException, InterruptedException {
         new RowLoader(client, OperationKind.OPERATION_KIND_SET_IF_ABSENT)
                 .sendBatches(OperationKind.OPERATION_KIND_LOAD, sources, ShardBoundaries.readBoundaries(client));

@@ -1,7 +1,6 @@
 package io.shardfence.api.backup;
 
 import io.shardfence.api.admin.AdminClient;
-import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminReply;
@@ -36,7 +35,7 @@ final class ShardBoundaries {
         AdminReply status =
                 Failures.awaitResult(client.sendAdminRequest(request, AdminClient.DEFAULT_TIMEOUT), "read the status");
         if (status.hasError()) {
-            throw new AdminException(status.getError());
+            throw Failures.createRestoreInterruption(status.getError());
         }
         int shardCount = status.getStatus().getShardCount();
         List<ShardQueryReply> shards = new ArrayList<>();

@@ -151,6 +151,7 @@ public enum Race implements KnownRace {
     CLEANUP_IGNORES_MEMBERS(
             Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A stop's cleanup does not wait for replica moves."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
+    RESUME_SKIPS_CHECK(Bounds.THREE_RESTORERS, "UserRowsAreKept", "A resumed restore skips the check for rows."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
     UNVERSIONED_BEGIN(
             Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A delayed begin resumes a restore that has ended.");

@@ -89,7 +89,9 @@ final class CommandValidator {
             }
             case BEGIN_BACKUP_OPERATION ->
                 checkText("id", command.getBeginBackupOperation().getId());
-            case FINISH_RESTORE, ABANDON_RESTORE, STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION -> {}
+            case ABANDON_RESTORE, STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION -> {}
+            case FINISH_RESTORE ->
+                checkOptionalName("backup", command.getFinishRestore().getBackup());
             case KIND_NOT_SET -> problems.checkCondition(false, "the command has no kind that this version knows");
         }
     }

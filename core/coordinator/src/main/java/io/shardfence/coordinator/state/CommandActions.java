@@ -212,8 +212,7 @@ public final class CommandActions {
             case ADD_SHARDS ->
                 state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
             case BEGIN_RESTORE -> state.restores.beginRestore(command);
-            case FINISH_RESTORE ->
-                state.restores.endRestore(command, command.getFinishRestore(), RestoreState.RESTORE_STATE_FINISHED);
+            case FINISH_RESTORE -> state.restores.finishRestore(command);
             case ABANDON_RESTORE ->
                 state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
             case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());
@@ -270,6 +269,8 @@ public final class CommandActions {
             arguments.getAbandonRestoreBuilder().clearVersion();
         } else if (command.hasBeginBackupOperation()) {
             arguments.getBeginBackupOperationBuilder().clearNodeId();
+        } else if (!command.getFinishRestore().getBackup().isEmpty()) {
+            arguments.getFinishRestoreBuilder().clearVersion();
         }
         return arguments.build();
     }

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.EndRestoreCommand;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.RestoreState;
 
 /** The model's BeginRestore and EndRestore. Every directive carries the resulting token. See journal/restore-fence.md. */
@@ -42,12 +43,30 @@ public final class RestoreActions {
         }
         // Rows of a moving chunk cannot be loaded in batches.
         state.moves.abortMoves(copy -> copy.getJob().isEmpty());
-        return changeRecord(
-                command,
-                record.toBuilder()
-                        .setState(RestoreState.RESTORE_STATE_UNFINISHED)
-                        .setBackup(begin.getBackup())
-                        .setSource(begin.getSource()));
+        RestoreRecord.Builder begun = RestoreRecord.newBuilder()
+                .setState(RestoreState.RESTORE_STATE_UNFINISHED)
+                .setBackup(begin.getBackup())
+                .setSource(begin.getSource());
+        if (begin.getStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
+            begun.setStageValue(begin.getStageValue());
+        }
+        return changeRecord(command, begun);
+    }
+
+    Outcome finishRestore(Command command) {
+        EndRestoreCommand finish = command.getFinishRestore();
+        if (!finish.getBackup().isEmpty()) {
+            if (finish.getVersion() != record.getVersion()
+                    || !finish.getBackup().equals(record.getBackup())) {
+                // An invalid command is not recorded, so the run that took over can finish with the same id.
+                return Outcomes.createInvalid("another command has begun, resumed or ended a restore: the restore"
+                        + " version is " + record.getVersion() + " and its backup " + record.getBackup() + ", not "
+                        + finish.getVersion() + " and " + finish.getBackup());
+            } else if (record.getState() == RestoreState.RESTORE_STATE_FINISHED) {
+                return Outcomes.createOk().build();
+            }
+        }
+        return endRestore(command, finish, RestoreState.RESTORE_STATE_FINISHED);
     }
 
     Outcome endRestore(Command command, EndRestoreCommand end, RestoreState finalState) {

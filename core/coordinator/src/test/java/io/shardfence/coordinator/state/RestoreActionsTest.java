@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import org.junit.jupiter.api.Test;
 
 class RestoreActionsTest {
@@ -48,6 +50,27 @@ class RestoreActionsTest {
         assertThat(script.tryOpenMove(1, 0, 2, "")).isFalse();
         script.runCommand(createRestoreAbandon("abandon", 1));
         assertThat(script.tryOpenMove(1, 0, 2, "")).isTrue();
+    }
+
+    @Test
+    void finishOfAnOvertakenRunLeavesTheSharedIdToItsSuccessor() {
+        script.runCommand(createRestoreBegin("first", "backup", 0));
+        script.runCommand(createRestoreBegin("second", "backup", 1));
+
+        assertThat(runFinish("backup", 1)).isEqualTo(OutcomeStatus.OUTCOME_STATUS_INVALID);
+        assertThat(getToken()).isEqualTo(2);
+        assertThat(runFinish("backup", 2)).isEqualTo(OUTCOME_STATUS_OK);
+
+        script.runCommand(createRestoreBegin("later", "backup", 3));
+        assertThat(runFinish("backup", 4)).isEqualTo(OUTCOME_STATUS_OK);
+        assertThat(getToken()).as("a replay does not end the later restore").isEqualTo(4);
+        assertThat(runFinish("other-backup", 4)).isEqualTo(OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT);
+    }
+
+    private OutcomeStatus runFinish(String backup, long version) {
+        Command.Builder finish = createRestoreFinish("shared-id", version).toBuilder();
+        finish.getFinishRestoreBuilder().setBackup(backup);
+        return script.runForStatus(finish.build());
     }
 
     private long getToken() {

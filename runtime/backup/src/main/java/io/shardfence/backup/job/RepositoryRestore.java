@@ -1,10 +1,12 @@
 package io.shardfence.backup.job;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowLoader;
+import io.shardfence.api.backup.RowSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.FileCheck;
@@ -81,9 +83,25 @@ public final class RepositoryRestore implements RestoreSource {
     }
 
     @Override
-    public void loadRows(ShardfenceClient loader, long restoreToken, boolean resuming) throws InterruptedException {
-        Topology topology = admin.getTopology();
-        List<String> downNodes = admin.getStatus().getDownNodesList();
+    public void writeMissingRows(ShardfenceClient loader) throws IOException, InterruptedException {
+        RowLoader.writeMissingRows(
+                loader,
+                IntStream.range(0, reader.getPartCount())
+                        .<RowSource>mapToObj(
+                                part -> consumer -> reader.readSlice(part, 1, counter.countBefore(consumer)))
+                        .toList());
+    }
+
+    @Override
+    public void loadRows(ShardfenceClient loader, long restoreToken) throws InterruptedException {
+        Topology topology;
+        List<String> downNodes;
+        try {
+            topology = admin.getTopology();
+            downNodes = admin.getStatus().getDownNodesList();
+        } catch (AdminException e) {
+            throw Failures.createRestoreInterruption(e.getOutcome());
+        }
         List<Integer> servers = topology.getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && !downNodes.contains(node.getName()))
                 .map(NodeInfo::getId)

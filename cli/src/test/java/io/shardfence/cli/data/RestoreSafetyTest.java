@@ -1,0 +1,163 @@
+package io.shardfence.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.backup.BackupSet;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.Restore;
+import io.shardfence.api.backup.RestoreSource;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore changes no row that users wrote. Each test begins with an empty cluster. */
+@Timeout(300)
+class RestoreSafetyTest {
+    private static final Map<String, String> BACKUP_ROWS = TestRows.createRows(20);
+    private static final Map<String, String> USER_ROWS = Map.of("key1", "newer");
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(new LocalClusterOptions(
+            1, 1, null, layout -> layout.setShardCount(2).setReplicaCount(1)));
+
+    @TempDir
+    static Path repository;
+
+    private static String backupId = "";
+
+    @BeforeAll
+    static void createBackup() {
+        TestRows.writeRows(CLUSTER, BACKUP_ROWS);
+        backupId = CLUSTER.runJson(0, "backup", "--repository", repository.toString())
+                .get("backup")
+                .asText();
+    }
+
+    @BeforeEach
+    void deleteRows() {
+        try (ShardfenceClient client = TestRows.connectClient(CLUSTER)) {
+            TestRows.readRows(CLUSTER).keySet().stream()
+                    .map(key -> client.delete(key.getBytes(UTF_8)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    @Test
+    void holdNamedAfterTheBackupIsNoUnfinishedRestore() {
+        TestRows.writeRows(CLUSTER, USER_ROWS);
+        String stopId = "restore-" + backupId + "-0";
+        CLUSTER.runJson(0, "stop", "--hold", "restore", "--id", stopId);
+
+        runRestore(3, "beside-hold");
+
+        assertThat(TestRows.readRows(CLUSTER)).isEqualTo(USER_ROWS);
+        CLUSTER.runJson(0, "start", "--stop-id", stopId);
+    }
+
+    @Test
+    void resumedRestoreRepeatsTheCheckForRowsUntilItHasPassed() {
+        TestRows.writeRows(CLUSTER, USER_ROWS);
+        beginRestore(RestoreStage.RESTORE_STAGE_CHECKING);
+
+        runRestore(3, "unchecked");
+        assertThat(TestRows.readRows(CLUSTER)).isEqualTo(USER_ROWS);
+
+        deleteRows();
+        beginRestore(RestoreStage.RESTORE_STAGE_CHECKING);
+        assertThat(runRestore(0, "unchecked").get("result").asText()).isEqualTo("resumed");
+        assertThat(getRecord().getStage()).isEqualTo(RestoreStage.RESTORE_STAGE_LOADING);
+        assertThat(TestRows.readRows(CLUSTER)).isEqualTo(BACKUP_ROWS);
+    }
+
+    @Test
+    void restoreOfAnEarlierReleaseResumesWithoutOverwriting() {
+        for (Map<String, String> userRows : List.of(USER_ROWS, Map.of("other", "row"))) {
+            TestRows.writeRows(CLUSTER, userRows);
+            beginRestore(RestoreStage.RESTORE_STAGE_UNSPECIFIED);
+            runRestore(3, "without-stage");
+            assertThat(Restores.isUnfinished(getRecord())).isTrue();
+            CLUSTER.runJson(0, "restore", "--abandon");
+            assertThat(TestRows.readRows(CLUSTER)).containsAllEntriesOf(userRows);
+            deleteRows();
+        }
+
+        TestRows.writeRows(CLUSTER, Map.of("key1", "value"));
+        beginRestore(RestoreStage.RESTORE_STAGE_UNSPECIFIED);
+        runRestore(0, "without-stage");
+        assertThat(TestRows.readRows(CLUSTER)).isEqualTo(BACKUP_ROWS);
+    }
+
+    @Test
+    void retryWithTheSameIdWritesNothing() {
+        runRestore(0, "first");
+        assertThat(runRestore(0, "second").get("result").asText()).isEqualTo("already_restored");
+        CLUSTER.runJson(0, "outcome", "first");
+        deleteRows();
+
+        assertThat(runRestore(0, "first").get("replayed").asBoolean()).isTrue();
+        assertThat(runRestore(0, "second").get("replayed").asBoolean()).isTrue();
+        CLUSTER.runJson(0, "stop", "--id", "stop");
+        assertThat(runRestore(3, "stop").toString()).contains("id_conflict");
+        CLUSTER.runJson(0, "start", "--stop-id", "stop");
+
+        assertThat(TestRows.readRows(CLUSTER)).isEmpty();
+    }
+
+    @Test
+    void refusedFinishIsRetryable(@TempDir Path directory) throws Exception {
+        CLUSTER.runJson(0, "backup", "--output", directory.toString());
+        BackupSet backup = BackupSet.verifyDirectory(directory);
+        RestoreSource overtaken = (RestoreSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {RestoreSource.class}, (proxy, method, arguments) -> {
+                    Object result = method.invoke(backup, arguments);
+                    if (method.getName().equals("loadRows")) {
+                        CLUSTER.runJson(0, "restore", "--abandon");
+                    }
+                    return result;
+                });
+
+        try (ShardfenceClient client = TestRows.connectClient(CLUSTER)) {
+            assertThatThrownBy(() -> Restore.restoreBackup(CLUSTER.getAdmin(), client, overtaken))
+                    .hasMessageStartingWith("retryable: ");
+        }
+    }
+
+    private static JsonNode runRestore(int expectedExitCode, String id) {
+        return CLUSTER.runJson(expectedExitCode, "restore", "--repository", repository.toString(), "--id", id);
+    }
+
+    /** Leaves the state of a run that was killed after its begin. */
+    private static void beginRestore(RestoreStage stage) {
+        Command.Builder begin =
+                Commands.createRestoreBegin(
+                        UUID.randomUUID().toString(), backupId, getRecord().getVersion())
+                        .toBuilder();
+        begin.getBeginRestoreBuilder().setStage(stage);
+        Failures.requireOk(CLUSTER.getAdmin().executeCommand(begin.build()).getOutcome());
+    }
+
+    private static RestoreRecord getRecord() {
+        return CLUSTER.getAdmin().getStatus().getRestore();
+    }
+}
