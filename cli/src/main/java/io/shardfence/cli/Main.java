@@ -48,9 +48,13 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(120)
                 .setUsageHelpLongOptionsMaxWidth(32)
-                .setExecutionStrategy(parsed -> {
-                    requireDecodedArguments(arguments, commandLine);
-                    return preloader.execute(parsed);
+                // A lambda would crash the JDK's class archiver; see Preloader.execute.
+                .setExecutionStrategy(new CommandLine.IExecutionStrategy() {
+                    @Override
+                    public int execute(CommandLine.ParseResult parsed) {
+                        requireDecodedArguments(arguments, commandLine);
+                        return preloader.execute(parsed);
+                    }
                 })
                 .setParameterExceptionHandler(reporter)
                 .setExecutionExceptionHandler(reporter)
