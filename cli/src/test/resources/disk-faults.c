@@ -4,7 +4,8 @@
  * A file $DISK_FAULTS/bad-block-INODE holds an offset. Reads and writes that cover that byte of the inode return EIO,
  * until a truncation frees it. While $DISK_FAULTS/hang-reads exists, reads of table files block. While
  * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL. With slow-syncs, fdatasync takes 500 ms, and with
- * hang-large-syncs it blocks for a file above 512 KiB.
+ * hang-large-syncs it blocks for a file above 512 KiB. With fail-ingestion-sync, the syncs of manifests return EIO from
+ * the one of an ingested file's record on.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -14,6 +15,7 @@
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -60,8 +62,35 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t count, off_t offset)
     return transfer_bytes(SYS_pwrite64, descriptor, buffer, count, offset);
 }
 
+/* The first sync after the link records the file's number, and the second the file. */
+static _Thread_local int syncs_until_ingestion;
+static volatile bool manifest_syncs_fail;
+
+int link(const char *from, const char *to) {
+    if (strstr(to, "ingestion.link") != NULL && has_fault("fail-ingestion-sync")) {
+        syncs_until_ingestion = 2;
+    }
+    return syscall(SYS_linkat, AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+
+static bool is_failing_manifest_sync(int descriptor) {
+    char name[PATH_MAX], path[PATH_MAX] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", descriptor);
+    if (readlink(name, path, sizeof path - 1) < 0 || strstr(path, "/MANIFEST-") == NULL) {
+        return false;
+    }
+    if (syncs_until_ingestion > 0 && --syncs_until_ingestion == 0) {
+        manifest_syncs_fail = true;
+    }
+    return manifest_syncs_fail;
+}
+
 int fdatasync(int descriptor) {
     struct stat status;
+    if (is_failing_manifest_sync(descriptor)) {
+        errno = EIO;
+        return -1;
+    }
     while (has_fault("hang-large-syncs") && fstat(descriptor, &status) == 0 && status.st_size > 1 << 19) {
         usleep(10000);
     }

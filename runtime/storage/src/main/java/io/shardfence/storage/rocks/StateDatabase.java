@@ -3,6 +3,7 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class StateDatabase {
     final MoveActivity moves;
     final Level0Compactions level0Compactions;
     final CompactionPriority compactionPriority;
+    final IngestionLink ingestionLink;
     final RocksDB rocks;
 
     StateDatabase(
@@ -126,6 +128,8 @@ final class StateDatabase {
                 // Otherwise one failed flush or compaction makes the database read-only. The listener judges errors.
                 .setParanoidChecks(false)
                 .setListeners(List.of(instance.registerResource(listener), level0Compactions, compactionPriority));
+        ingestionLink = IngestionLink.forDirectory(directory);
+        restoreIngestedTable();
         rocks = instance.openDatabase();
         checkTableFiles();
     }
@@ -220,6 +224,16 @@ final class StateDatabase {
             LoggerFactory.getLogger(RocksStateStore.class)
                     .warn("cannot read the received file {}: {}", path, e.getMessage());
             return Optional.empty();
+        }
+    }
+
+    private void restoreIngestedTable() {
+        try {
+            ingestionLink.restoreMissingTable(instance.getOptions(), this::readTableRange);
+        } catch (RocksDBException e) {
+            throw instance.createError("open", e);
+        } catch (IOException e) {
+            throw new StorageException("cannot restore the last ingested file of " + directory, e);
         }
     }
 

@@ -3,7 +3,6 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StoreSnapshot;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +26,6 @@ final class StoreWriter {
     private static final long RETRY_INTERVAL_MS = 250;
     private static final int MAX_UNLINK_ATTEMPT_COUNT = 20;
     private static final long MAX_INGESTION_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
-    private static final String INGESTION_LINK = "ingestion.link";
 
     private final StateDatabase database;
     private final StoreThreads threads;
@@ -252,26 +250,37 @@ final class StoreWriter {
         views.recordRange(range);
         monitor.recordIngestion(table.toFile().length());
         try {
-            retryWhileDiskIsFull(() -> ingestAfterNeededFlush(table));
+            retryWhileDiskIsFull(() -> database.ingestionLink.createLink(table));
+            retryWhileDiskIsFull(this::ingestAfterNeededFlush);
             return true;
         } catch (RocksDBException | IOException e) {
             // If the cause lies in the database and not in the file, its next write or flush fails too.
             LoggerFactory.getLogger(RocksStateStore.class)
                     .warn("cannot ingest the received file {}: {}", table, e.toString());
+            if (e instanceof RocksDBException) {
+                discardFailedIngestion();
+            }
             return false;
         }
     }
 
-    private void ingestAfterNeededFlush(Path table) throws RocksDBException, IOException {
+    /** After a failed manifest write, the next one goes to a new manifest, which lacks the ingestion. Only a flush with a write causes it. */
+    private void discardFailedIngestion() throws RocksDBException, IOException {
+        writeBatch(List.of(new Write.Point(0, PreservedRows.FIRST_RESERVED_KEY, null)));
+        flusher.flushAndWait();
+        database.ingestionLink.deleteLink();
+    }
+
+    private void ingestAfterNeededFlush() throws RocksDBException {
         try {
-            ingestLink(table);
+            ingestLink();
         } catch (RocksDBException e) {
             if (!StateDatabase.hasCode(e, Status.Code.InvalidArgument)) {
                 throw e;
             }
             // The memtable overlaps the file.
             flusher.flushAndWait();
-            ingestLink(table);
+            ingestLink();
         }
     }
 
@@ -303,11 +312,8 @@ final class StoreWriter {
     }
 
     /** RocksDB removes the name that it is given, and the file's owner still needs its own. */
-    private void ingestLink(Path table) throws RocksDBException, IOException {
-        Path link = database.directory.resolve(INGESTION_LINK);
-        Files.deleteIfExists(link);
-        Files.createLink(link, table);
-        database.rocks.ingestExternalFile(List.of(link.toString()), ingestionOptions);
+    private void ingestLink() throws RocksDBException {
+        database.rocks.ingestExternalFile(List.of(database.ingestionLink.path().toString()), ingestionOptions);
     }
 
     /** Removes the parts of the staged writes that lie within {@code range}, and returns them. */

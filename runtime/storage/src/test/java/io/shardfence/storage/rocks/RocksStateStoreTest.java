@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -298,6 +299,42 @@ class RocksStateStoreTest {
     @Test
     void readableTableThatCannotBeLinkedAddsOnlyItsFailureRecord() {
         assertIngestionFails(table -> Files.createDirectories(directory.resolve("state/ingestion.link/child")));
+    }
+
+    @Test
+    void ingestedTableThatRocksDbDeletedIsRestoredFromItsLink() throws IOException {
+        Files.move(ingestTableAndClose(), directory.resolve("state/ingestion.link"));
+
+        try (StoreDriver driver = openStore()) {
+            assertThat(driver.countRows(StoreDriver.createRange(1, 0, 500))).isEqualTo(500);
+        }
+        assertThat(directory.resolve("state/ingestion.link")).doesNotExist();
+    }
+
+    @Test
+    void linkOfAnotherTableDoesNotReplaceAMissingOne() throws IOException {
+        Path table = ingestTableAndClose();
+        try (StoreDriver driver = openStore()) {
+            long otherId = driver.transferRows(StoreDriver.createRange(0, 0, 500), 2);
+            Files.copy(driver.store.getTableFiles().getPath(otherId), directory.resolve("state/ingestion.link"));
+        }
+        Files.delete(table);
+
+        assertThatThrownBy(this::openStore).hasMessageContaining(table.getFileName() + " is missing");
+    }
+
+    /** Returns the database's name of the ingested file. */
+    private Path ingestTableAndClose() {
+        try (StoreDriver driver = openStore()) {
+            driver.loadRows(0, 500);
+            driver.copyRows(StoreDriver.createRange(0, 0, 500), 1);
+            driver.flush();
+            return driver.store.getDatabase().listTables().stream()
+                    .filter(table -> Arrays.equals(table.range().start(), StoreDriver.createKey(1, 0)))
+                    .findFirst()
+                    .orElseThrow()
+                    .path();
+        }
     }
 
     private void assertIngestionFails(ThrowingConsumer<Path> fault) {
