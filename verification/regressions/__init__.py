@@ -1,0 +1,1 @@
+"""Tests of the open bugs, which are expected to fail. See README.md."""
