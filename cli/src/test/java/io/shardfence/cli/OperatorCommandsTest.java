@@ -79,6 +79,14 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void stopWhoseIdIsTheNameOfAnOptionIsReleased() {
+        CLUSTER.runJson(0, "stop", "--id=--all");
+
+        CLUSTER.runJson(2, "start", "--stop-id", "--all");
+        CLUSTER.runJson(0, "start", "--stop-id=--all");
+    }
+
+    @Test
     void statusEscapesTheReasonAndNamesTheReleasingCommand() {
         CliResult stop = CLUSTER.runCli("stop", "--reason", "a\033[2J\nHolds: none");
         String id = stop.expectExitCode(0).err().strip().replace("id: ", "");

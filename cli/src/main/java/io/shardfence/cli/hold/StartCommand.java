@@ -23,6 +23,7 @@ public final class StartCommand extends ChangeCommand {
 
     @Option(
             names = "--stop-id",
+            preprocessor = AttachedValue.class,
             paramLabel = "ID",
             description = "Release only this stop. Exit code 0 shows that its hold was unbroken.")
     private @Nullable String stopId;

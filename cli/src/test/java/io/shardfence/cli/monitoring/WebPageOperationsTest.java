@@ -87,6 +87,16 @@ class WebPageOperationsTest {
                 .isEqualTo("shardfence start --stop-id 'two  spaces'");
     }
 
+    @Test
+    void releaseCommandEscapesANoBreakSpace() throws Exception {
+        String id = "a\u00a0b";
+        cluster.runCli("stop", "--id", id).expectExitCode(0);
+        openPage();
+
+        assertThat(browser.waitForElement("#holds code").select("#holds code").text())
+                .isEqualTo("shardfence start --stop-id $'\\x61\\xc2\\xa0\\x62'");
+    }
+
     private void openPage() throws Exception {
         browser.openPage(
                 "http://" + cluster.getLocalCluster().getNode("coordinator-1").getHttpAddress() + "/");

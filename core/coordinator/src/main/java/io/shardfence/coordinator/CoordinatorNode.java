@@ -240,6 +240,7 @@ public final class CoordinatorNode implements Endpoint {
     private void exchangeHeartbeats() {
         links.removeExpiredLinks();
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
+                .addAllSilentServers(liveness.listSilentServers())
                 .setLinkedServerCount(links.getLinkedServerCount())
                 .setTopologyVersion(topology.getVersion())
                 .addAllWaitingReplicas(raftHost.getWaitingReplicas())

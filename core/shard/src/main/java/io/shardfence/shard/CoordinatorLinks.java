@@ -10,12 +10,14 @@ import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A server's network. While it has no direct link with the coordinator leader, it also relays what it sends there. */
 final class CoordinatorLinks implements Network {
@@ -24,15 +26,20 @@ final class CoordinatorLinks implements Network {
 
     private final Environment env;
     private final ShardDirectory directory;
+    private final List<NodeInfo> clusterFileNodes;
     private final RelayFlood flood;
     private final Map<Integer, Long> acknowledgementTimesMs = new TreeMap<>();
     private final Map<Integer, ShardReport> relayedReports = new TreeMap<>();
+    /** The cluster file's coordinators that were added after the topology. They may have replaced all others while this server was down. */
+    private List<NodeInfo> newerCoordinators = List.of();
+
     private long leaderAcknowledgementMs;
     private int relayedHeartbeatCount;
 
     CoordinatorLinks(Environment env, ShardDirectory directory) {
         this.env = env;
         this.directory = directory;
+        clusterFileNodes = directory.getTopology().getNodesList();
         flood = new RelayFlood(env, directory::getCoordinators);
         leaderAcknowledgementMs = env.scheduler().getNowMs();
     }
@@ -50,7 +57,13 @@ final class CoordinatorLinks implements Network {
 
     @Override
     public void setNodes(List<NodeInfo> nodes) {
-        env.network().setNodes(nodes);
+        newerCoordinators = clusterFileNodes.stream()
+                .filter(listed -> listed.getRole() == NodeRole.NODE_ROLE_COORDINATOR
+                        && nodes.stream().allMatch(node -> node.getId() < listed.getId()))
+                .toList();
+        env.network()
+                .setNodes(Stream.concat(nodes.stream(), newerCoordinators.stream())
+                        .toList());
     }
 
     /** Successive relayed heartbeats go by way of the replicas of successive {@code hostedShards}. */
@@ -60,6 +73,7 @@ final class CoordinatorLinks implements Network {
                 .setServerHeartbeat(heartbeat.addAllLinkedCoordinators(acknowledgementTimesMs.keySet()))
                 .build();
         directory.getCoordinators().forEach(node -> env.network().send(node, Lane.CONTROL, message));
+        newerCoordinators.forEach(node -> env.network().send(node.getId(), Lane.CONTROL, message));
         if (!isCutOff()) {
             relayedReports.clear();
         } else if (hostedShards.isEmpty()) {

@@ -54,8 +54,7 @@ final class Balancer {
 
     boolean isWindowOpen() {
         return DailySchedule.isOpen(
-                context.state().getSettings().getSchedule(),
-                context.env().scheduler().getWallTimeUs());
+                context.state().getSettings().getSchedule(), context.clock().getWallTimeUs());
     }
 
     void openMoves(boolean fillsEverySlot) {

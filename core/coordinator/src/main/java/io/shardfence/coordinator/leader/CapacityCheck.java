@@ -1,8 +1,10 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.JobPlan;
 import io.shardfence.coordinator.state.JobPlanner;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.NodeRole;
@@ -11,7 +13,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 
 /** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
 record CapacityCheck(LeaderContext context, ShardLoads loads) {
@@ -39,20 +40,20 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         return loads.reserveRoom(estimateReceivedBytes(new JobPlanner(context.state()).planJob(command)));
     }
 
-    /** Returns the silent servers, and those without room or in maintenance if a new shard can do without them. */
+    /** Returns the servers that are silent or in maintenance, and those without room if a new shard can do without them. */
     List<Integer> listUnfitFounders() {
         List<Integer> servers = Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER);
-        Set<Integer> available = ServerStates.classifyServers(
-                        context, context.state().getTopology())
-                .available();
+        ServerStates states =
+                ServerStates.classifyServers(context, context.state().getTopology());
         List<Integer> unfit = servers.stream()
-                .filter(server -> !available.contains(server)
+                .filter(server -> !states.available().contains(server)
                         || loads.getDiskSpace().getServerRoom(server, DiskSpace.BALANCE_LIMIT) == 0)
                 .toList();
         return servers.size() - unfit.size() >= context.state().membership.getReplicaCount()
                 ? unfit
                 : servers.stream()
-                        .filter(server -> !context.liveness().isAlive(server))
+                        .filter(server -> !context.liveness().isAlive(server)
+                                || states.inMaintenance().contains(server))
                         .toList();
     }
 
@@ -90,13 +91,37 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         return bytesByServer;
     }
 
-    /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
+    /** The whole shard must fit, and so must its part under each rule. */
     private Optional<String> checkDrain(int shard) {
+        ClusterState state = context.state();
         DiskSpace space = loads.createDiskSpace();
-        long totalBytes = space.getRatios()
-                .toStoredBytes(shard, context.reports().getReport(shard).getByteCount());
+        Optional<String> refusal = checkDrainedPart(
+                space,
+                shard,
+                context.reports().getReport(shard).getByteCount(),
+                state.membership.getActiveShards(),
+                "");
+        for (PlacementRules.Rule rule : state.placementRules.getRules()) {
+            int chunkCount = state.map.getChunkCount(shard, rule.start(), rule.end());
+            if (refusal.isEmpty() && chunkCount > 0) {
+                refusal = checkDrainedPart(
+                        space,
+                        shard,
+                        context.estimateByteCount(shard, chunkCount),
+                        DrainDriver.getAllowedRecipients(state, rule.start(), shard),
+                        " under rule " + rule.id());
+            }
+        }
+        return refusal;
+    }
+
+    /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
+    private Optional<String> checkDrainedPart(
+            DiskSpace space, int shard, long rowBytes, List<Integer> recipients, String qualifier) {
+        Int2LongLinkedOpenHashMap receivedBytes = new Int2LongLinkedOpenHashMap();
+        long totalBytes = space.getRatios().toStoredBytes(shard, rowBytes);
         long remainingBytes = totalBytes;
-        for (int recipient : context.state().membership.getActiveShards()) {
+        for (int recipient : recipients) {
             if (recipient == shard
                     || space.getShardRoom(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
                 continue;
@@ -106,17 +131,19 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
                     .filter(server -> !getReplicas(shard).contains(server))
                     .toList();
             for (int server : gainingServers) {
-                byteCount = Math.min(byteCount, space.getServerRoom(server, DiskSpace.HARD_LIMIT));
+                byteCount = Math.min(
+                        byteCount, space.getServerRoom(server, DiskSpace.HARD_LIMIT) - receivedBytes.get(server));
             }
             for (int server : gainingServers) {
-                space.reserveOnServer(server, byteCount);
+                receivedBytes.addTo(server, byteCount);
             }
             remainingBytes -= byteCount;
         }
         return remainingBytes == 0
                 ? Optional.empty()
                 : Optional.of("the job does not fit: shard " + shard + " has about " + formatBytes(totalBytes)
-                        + ", and the other shards' servers have room for " + formatBytes(totalBytes - remainingBytes));
+                        + qualifier + ", and the other shards' servers have room for "
+                        + formatBytes(totalBytes - remainingBytes));
     }
 
     private List<Integer> getReplicas(int shard) {

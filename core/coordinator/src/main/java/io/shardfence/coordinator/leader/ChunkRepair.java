@@ -153,7 +153,7 @@ final class ChunkRepair {
     private long shedChunk(int chunk, int donor, int server) {
         IntSet hostedShards = new IntLinkedOpenHashSet();
         loads.getDiskSpace().getShards(server).forEach(shard -> hostedShards.add(shard.getId()));
-        List<Integer> allowed = DrainDriver.getAllowedRecipients(context.state(), chunk, donor).stream()
+        List<Integer> allowed = DrainDriver.getAllowedRecipients(context.state(), chunk, -1).stream()
                 .filter(shard -> !hostedShards.contains((int) shard))
                 .toList();
         if (!loads.getDiskSpace().hasPlannedReplica(server)) {

@@ -53,6 +53,11 @@ public final class ClusterClock {
         return lastTimeUs;
     }
 
+    /** Returns the clocks' time that the cluster time follows. Unlike that, it goes back when the clocks are corrected. */
+    long getWallTimeUs() {
+        return getTrustedTimeUs(scheduler.getNowMs());
+    }
+
     /** Returns by how much the majority's clocks are ahead of {@code timeUs}, or 0 within the tolerance. */
     long getMajorityOffsetUs(long timeUs) {
         long offsetUs = getMajorityTimeUs() - timeUs;

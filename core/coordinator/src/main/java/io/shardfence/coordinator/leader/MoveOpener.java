@@ -28,6 +28,7 @@ final class MoveOpener {
     private final Map<String, Integer> unloggedSlotsByJob = new LinkedHashMap<>();
     private int unloggedSlotCount;
     private int catchUpCount;
+    private int committingSlotCount;
 
     MoveOpener(LeaderContext context, Proposer proposer, ShardLoads loads) {
         this.context = context;
@@ -50,16 +51,16 @@ final class MoveOpener {
     }
 
     int getFreeSlotCount() {
-        return getMaxSlotCount() - context.state().copies.getSlotCount() - unloggedSlotCount;
+        return getMaxSlotCount() - context.state().copies.getSlotCount() - unloggedSlotCount + committingSlotCount;
     }
 
     int getSlotCount(String job) {
         return context.state().copies.getSlotCount(job) + unloggedSlotsByJob.getOrDefault(job, 0);
     }
 
-    /** Returns the number of open moves that hold a slot. */
+    /** Returns the number of open moves that hold a slot. A catch-up may already have the slot of a proposed commit. */
     int getMovesInFlight() {
-        return context.state().getMovesInFlight() + catchUpCount;
+        return context.state().getMovesInFlight() + Math.max(0, catchUpCount - committingSlotCount);
     }
 
     /** Returns whether a new copy of one chunk may have {@code shard} as its donor or recipient. */
@@ -114,10 +115,10 @@ final class MoveOpener {
     /** Counts the move's slot as free at once, so that its successor opens in the same log entry. */
     void commitMove(TrackedCopy tracked) {
         int slotCount = tracked.copy.holdsSlot() ? 1 : 0;
-        unloggedSlotCount -= slotCount;
+        committingSlotCount += slotCount;
         proposer.submitAction(
                 CoordinatorAction.newBuilder().setCommitMove(tracked.createCommit()),
-                result -> unloggedSlotCount += slotCount);
+                result -> committingSlotCount -= slotCount);
     }
 
     private void proposeMove(OpenMove open, int slotCount, Consumer<ActionResult> callback) {

@@ -10,6 +10,7 @@ final class ProgressMeter {
     private static final int MIN_SAMPLE_COUNT = 4;
 
     private static final long MAX_WINDOW_MS = 300_000;
+    private static final int STALL_INTERVAL_COUNT = 3;
     private static final long SAMPLE_INTERVAL_MS = 250;
     /** A clock step or a trickle must not overflow the finish time. */
     private static final double MAX_REMAINING_US = 1e16;
@@ -35,6 +36,9 @@ final class ProgressMeter {
     }
 
     void recordProgress(long addedBytes, int finishedMoveCount) {
+        if (addedBytes == 0 && finishedMoveCount == 0) {
+            return;
+        }
         long nowMs = context.getNowMs();
         byteCount += addedBytes;
         moveCount += finishedMoveCount;
@@ -46,6 +50,9 @@ final class ProgressMeter {
 
     Forecast createForecast(long remainingBytes, long remainingMoveCount) {
         discardOldSamples(context.getNowMs());
+        if (isStalled()) {
+            return Forecast.newBuilder().setBytesRemaining(remainingBytes).build();
+        }
         Sample first = samples.getFirst();
         long elapsedMs = Math.max(SAMPLE_INTERVAL_MS, context.getNowMs() - first.timeMs());
         long recentBytes = byteCount - first.byteCount();
@@ -60,6 +67,13 @@ final class ProgressMeter {
                             MAX_REMAINING_US, remainingLoad / (double) recentLoad * 1000.0 * (double) elapsedMs));
         }
         return forecast.build();
+    }
+
+    /** Returns whether there was no progress for a window, and for much longer than is usual for this work. */
+    private boolean isStalled() {
+        long lastTimeMs = samples.getLast().timeMs();
+        long meanIntervalMs = (lastTimeMs - samples.getFirst().timeMs()) / Math.max(1, samples.size() - 1);
+        return context.getNowMs() - lastTimeMs > Math.max(WINDOW_MS, STALL_INTERVAL_COUNT * meanIntervalMs);
     }
 
     private void discardOldSamples(long nowMs) {

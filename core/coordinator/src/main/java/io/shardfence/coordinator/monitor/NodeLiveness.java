@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.SilentServer;
 import io.shardfence.protocol.wire.WaitingGroup;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The heartbeats of servers and coordinators. Followers keep them too, so a node's silence is timed across terms. */
+/** The heartbeats of servers and coordinators. Followers keep them too, so a node's silence is timed across terms and restarts. */
 public final class NodeLiveness {
     public static final long HEARTBEAT_INTERVAL_MS = 500;
     private static final long MAX_HEARTBEAT_AGE_MS = 2_000;
@@ -38,6 +39,8 @@ public final class NodeLiveness {
         long aliveSinceMs;
         long silentMs;
         boolean disconnected;
+        /** This process has seen the node work, and so has timed all of its present silence. */
+        boolean hasWorked;
 
         Entry(NodeInfo node) {
             this.node = node;
@@ -65,6 +68,8 @@ public final class NodeLiveness {
             entry.receivedMs = scheduler.getNowMs();
             entry.silentMs = heartbeat.getStalled() ? entry.silentMs : 0;
             entry.disconnected = false;
+            entry.hasWorked |= !heartbeat.getStalled();
+            heartbeat.getSilentServersList().forEach(this::adoptSilence);
             heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
         }
     }
@@ -87,6 +92,17 @@ public final class NodeLiveness {
                     .filter(entry -> !isWorking(entry))
                     .forEach(entry -> entry.silentMs += HEARTBEAT_INTERVAL_MS);
         }
+    }
+
+    /** Returns what a coordinator that has restarted needs to continue this one's counts. */
+    public List<SilentServer> listSilentServers() {
+        return entries.values().stream()
+                .filter(entry -> entry.node.getRole() == NodeRole.NODE_ROLE_SERVER && entry.silentMs > 0)
+                .map(entry -> SilentServer.newBuilder()
+                        .setNode(entry.node.getId())
+                        .setSilentMs(entry.silentMs)
+                        .build())
+                .toList();
     }
 
     public boolean isAlive(int node) {
@@ -169,6 +185,15 @@ public final class NodeLiveness {
     public String getNodeName(int node) {
         Entry entry = entries.get(node);
         return entry == null ? "node " + node : entry.node.getName();
+    }
+
+    /** The server first gets time to connect, because it may be silent only for the coordinator that reports it. */
+    private void adoptSilence(SilentServer reported) {
+        Entry entry = entries.get(reported.getNode());
+        if (entry != null && !entry.hasWorked && entry.silentMs > MAX_HEARTBEAT_AGE_MS) {
+            // Both coordinators count the present interval.
+            entry.silentMs = Math.max(entry.silentMs, reported.getSilentMs() - HEARTBEAT_INTERVAL_MS);
+        }
     }
 
     private boolean isAlive(Entry entry) {

@@ -71,6 +71,11 @@ public final class ChunkMap {
         return getOwnedChunks(shard).count;
     }
 
+    /** Counts the chunks of {@code shard} from {@code start} to {@code end} (exclusive). */
+    public int getChunkCount(int shard, int start, int end) {
+        return (int) getOwnedChunks(shard).chunks.rangeCardinality(start, end);
+    }
+
     /** Returns the first chunk of {@code shard} at or after {@code start}, or -1. */
     public int findNextChunk(int shard, int start) {
         return (int) getOwnedChunks(shard).chunks.nextValue(start);

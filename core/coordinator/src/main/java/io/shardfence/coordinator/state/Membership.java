@@ -139,8 +139,8 @@ public final class Membership {
         servers.removeAll(silentServers);
         int replicaCount = getReplicaCount();
         if (servers.size() < replicaCount) {
-            return Outcomes.createRetryable(
-                    "a new shard needs " + replicaCount + " live servers, but there are " + servers.size());
+            return Outcomes.createRetryable("a new shard needs " + replicaCount
+                    + " live servers outside maintenance, but there are " + servers.size());
         }
         Topology.Builder next = topology.toBuilder();
         Outcome.Builder outcome = Outcomes.createOk();

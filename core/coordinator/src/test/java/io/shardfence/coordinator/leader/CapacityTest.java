@@ -138,6 +138,40 @@ class CapacityTest {
     }
 
     @Test
+    void fullServerShedsNoChunkOutOfARuleWithOneShard() {
+        CoordinatorCluster cluster =
+                createCluster(Specs.createSpec(6, 100, 100), 200, 4_000, 4_000, 4_000, 4_000, 4_000, 4_000);
+        cluster.runSuccessfully(Commands.createReshard("rule", "0%..50%", 0));
+        cluster.releaseInitialHold();
+        cluster.waitUntilCommitted("rule");
+
+        cluster.shards.otherBytesByServer.put(
+                cluster.getView().getTopology().getShards(0).getReplicas(0), 2_300 * MIB);
+        cluster.scheduler.runFor(30_000);
+
+        assertThat(cluster.getChunkCounts()).containsExactly(100, 100);
+    }
+
+    @Test
+    void drainIsRejectedIfTheShardsOfARuleLackRoom() {
+        int[] diskMibs = IntStream.range(0, 9).map(server -> 3_000).toArray();
+        CoordinatorCluster cluster = createCluster(Specs.createSpec(9, 100, 100, 0), 200, diskMibs);
+        cluster.runSuccessfully(Commands.createScheduleUpdate("windows", "01:00-02:00"));
+        cluster.runSuccessfully(Commands.createReshard("all", "0%..100%", 0, 1));
+        cluster.releaseInitialHold();
+        cluster.waitUntilCommitted("all");
+
+        assertThat(cluster.runCommand(Commands.createDrain("drain", 0))
+                        .getOutcome()
+                        .getReason())
+                .contains("has about 1600.0 MiB under rule all", "room for 1250.0 MiB");
+
+        cluster.runSuccessfully(Commands.createReshard("half", "0%..25%", 0));
+        cluster.waitUntilCommitted("half");
+        cluster.runSuccessfully(Commands.createDrain("second-drain", 0));
+    }
+
+    @Test
     void reshardsThatArriveTogetherDoNotCountOnTheSameRoom() {
         CoordinatorCluster cluster =
                 createCluster(Specs.createSpec(6, 100, 100), 200, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);

@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.PlanReply;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StatusReply;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,21 @@ class ForecastTest {
         assertThat(forecast.getBytesPerSecond()).isCloseTo(RATE, withinPercentage(10));
         assertThat(forecast.getBytesRemaining()).isCloseTo(20 * CHUNK_BYTES - 30 * RATE, withinPercentage(10));
         assertThat(forecast.getFinishTimeUs() - status.getTimeUs()).isCloseTo(50_000_000L, withinPercentage(15));
+    }
+
+    @Test
+    void jobWithoutProgressHasNoRateAndNoFinishTime() {
+        cluster.runSuccessfully(Commands.createDrain("job", 0));
+        cluster.releaseInitialHold();
+        cluster.scheduler.runFor(20_000);
+        assertThat(cluster.getJob("job").getForecast().getBytesPerSecond()).isPositive();
+
+        cluster.shards.deadServers.addAll(List.of(4, 5, 6));
+        cluster.scheduler.runFor(12_000);
+
+        assertThat(cluster.getJob("job").getForecast())
+                .extracting(Forecast::getBytesPerSecond, Forecast::getFinishTimeUs)
+                .containsOnly(0L);
     }
 
     @Test

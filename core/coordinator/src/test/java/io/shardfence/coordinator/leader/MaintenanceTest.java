@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.FullClusters;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.AddShardsCommand;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,5 +64,22 @@ class MaintenanceTest {
                         .getOutcome()
                         .getReason())
                 .contains(expectedReason);
+    }
+
+    @Test
+    void shardIsNotAddedWhileTooFewServersAreOutsideMaintenance() {
+        Command add = Command.newBuilder()
+                .setId("add")
+                .setAddShards(AddShardsCommand.newBuilder().setCount(1))
+                .build();
+        cluster.runSuccessfully(Commands.createMaintenance("first", "node-4", DURATION_MS));
+        cluster.runSuccessfully(Commands.createMaintenance("second", "node-5", DURATION_MS));
+
+        assertThat(cluster.runCommand(add).getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+
+        cluster.runSuccessfully(Commands.createMaintenance("end", "node-5", 0));
+        cluster.runSuccessfully(add);
+        assertThat(cluster.getView().getTopology().getShards(8).getReplicasList())
+                .doesNotContain(FIRST_SERVER);
     }
 }

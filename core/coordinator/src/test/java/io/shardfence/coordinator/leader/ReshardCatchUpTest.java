@@ -76,6 +76,36 @@ class ReshardCatchUpTest {
     }
 
     @Test
+    void slotThatPassesFromACommitToACatchUpCountsOnce() {
+        CoordinatorCluster busy =
+                new CoordinatorCluster(Specs.createSpec(3, 1, 1, 0).setMaxConcurrentMoves(1));
+        busy.shards.prepares = false;
+        busy.shards.donorLineEditor = (copy, line) -> {
+            if (copy.getDonor() == 0) {
+                line.setState(CopyState.COPY_STATE_COPYING).setScanned(true).setRemainingByteCount(8 << 20);
+            }
+        };
+        busy.runSuccessfully(Commands.createReshard("job", "0%..50%", 2));
+        busy.releaseInitialHold();
+        busy.scheduler.runFor(2_000);
+        // The drain takes the only slot, and its move waits for a receipt.
+        busy.runSuccessfully(Commands.createJobUpdate(
+                "pause", UpdateJobCommand.newBuilder().setJob("job").setPaused(true)));
+        busy.runSuccessfully(Commands.createDrain("drain", 1));
+        busy.waitUntil(() -> !busy.shards.getFrozenMoves(1).isEmpty());
+        busy.runSuccessfully(Commands.createResume("resume", "job"));
+        busy.scheduler.runFor(200);
+        busy.setSyncDelayMs(50);
+        busy.shards.prepares = true;
+
+        for (int count = 0; count < 200; count++) {
+            assertThat(busy.getStatus().getMovesInFlight()).isEqualTo(1);
+            busy.scheduler.runFor(5);
+        }
+        assertThat(busy.getView().getMovesCommitted()).isEqualTo(1);
+    }
+
+    @Test
     void nothingFreezesWhileACopyHasFallenBehindAgain() {
         caughtUpDonors.addAll(List.of(0, 1, 2, 3, 4));
         scanAllCopies();

@@ -16,10 +16,16 @@ export function showProblems(problems) {
   fillTable('problems', ['Problem', 'Where', 'Detail'], problems.map((problem) => [createConditionLabel(problem), problem.subject, problem.detail]));
 }
 
+/** Returns one shell word in ASCII, because a browser copies a no-break space as a space. @param {string} text @returns {string} */
+function quoteForShell(text) {
+  if (/^[\w.:@%+,/-]+$/.test(text)) return text;
+  if (/^[ -~]*$/.test(text)) return `'${text.replaceAll("'", "'\\''")}'`;
+  return `$'${[...new TextEncoder().encode(text)].map((byte) => `\\x${byte.toString(16).padStart(2, '0')}`).join('')}'`;
+}
+
 /** @param {string} stopId @returns {HTMLElement} */
 function createReleaseCommand(stopId) {
-  const argument = /^[\w.:@%+,/-]+$/.test(stopId) ? stopId : `'${stopId.replaceAll("'", "'\\''")}'`;
-  return createElement('code', {}, `shardfence start --stop-id${stopId.startsWith('-') ? '=' : ' '}${argument}`);
+  return createElement('code', {}, `shardfence start --stop-id${stopId.startsWith('-') ? '=' : ' '}${quoteForShell(stopId)}`);
 }
 
 /** @param {Reply} status @param {boolean} isCurrent */
