@@ -78,6 +78,8 @@ public final class BackupCommand extends ClusterCommand {
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         if (repositoryOptions.isPresent() == (output != null)) {
             throw new IllegalArgumentException("give either --repository or --output");
+        } else if (output != null && output.toString().isEmpty()) {
+            throw new IllegalArgumentException("--output must not be empty");
         } else if (output != null && repositoryOptions.hasKey()) {
             throw new IllegalArgumentException("--output does not encrypt; use --repository, or give no key file");
         } else if (maxPause.toMillis() > Limits.MAX_CUT_PAUSE_MS) {

@@ -4,6 +4,7 @@ import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,16 +12,20 @@ import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.backup.job.RepositoryBackup;
+import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
+import io.shardfence.routing.QueryResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -371,6 +376,69 @@ class RepositoryBackupTest {
     }
 
     @Test
+    void backupThatCutsAfterOneWithAHigherIdIsDiscarded() {
+        String earlierId = runOnRepository(0, "backup").get("backup").asText();
+        ThrowingConsumer<Catalog> beginOtherBackup = catalog -> catalog.writePending(PendingBackup.newBuilder()
+                .setManifest(BackupManifest.newBuilder().setBackupId(catalog.createBackupId(0)))
+                .build());
+
+        assertThatThrownBy(() -> runBackup(beginOtherBackup, id -> {})).hasMessageContaining("began backup 00000003-");
+
+        assertThat(runOnRepository(0, "backup", "list").findValuesAsText("backup"))
+                .containsExactly(earlierId);
+    }
+
+    @Test
+    void interruptedCutLeavesNoRowsPinned() throws InterruptedException {
+        Duration maxPause = Duration.ofMillis(200);
+        SOURCE.runJson(0, "stop");
+        StatusReply status = SOURCE.getAdmin().getBriefStatus();
+        try (ShardfenceClient client = TestRows.connectClient(SOURCE);
+                BackupCut laterCut = new BackupCut(client, "later", List.of())) {
+            try (BackupCut cut = new BackupCut(client, "interrupted", List.of())) {
+                Thread.currentThread().interrupt();
+                Throwable failure = catchThrowable(() -> cut.takeCut(status, maxPause, Duration.ZERO));
+                assertThat(Thread.interrupted() || failure instanceof InterruptedException)
+                        .isTrue();
+            }
+            // Its requests follow any that the interrupted attempt still sends.
+            laterCut.takeCut(status, maxPause, Duration.ZERO);
+
+            BackupQuery query = BackupQuery.newBuilder()
+                    .setBackupId("interrupted")
+                    .setAction(CutAction.CUT_ACTION_RETAIN)
+                    .build();
+            for (ShardCut shard : laterCut.getShards()) {
+                for (int node : shard.getNodesList()) {
+                    QueryResult result = client.sendBackupQuery(node, shard.getShard(), query, Duration.ofMinutes(1))
+                            .join();
+                    assertThat(result.reply().getBackup().getCut().getIndex()).isZero();
+                }
+            }
+        } finally {
+            SOURCE.runJson(0, "start");
+        }
+    }
+
+    @Test
+    void emptyOptionValueIsInvalid() {
+        runOnRepository(0, "backup");
+        String output = "--output=" + getExportFile();
+
+        for (String command : List.of("backup", "verify", "restore")) {
+            SOURCE.runJson(2, command, "--repository", "");
+        }
+        SOURCE.runJson(2, "export", output, "--repository", "");
+        SOURCE.runJson(2, "backup", "list", "--repository", "");
+        SOURCE.runJson(2, "backup", "prune", "--keep", "1", "--repository", "");
+        runOnRepository(2, "verify", "--backup", "");
+        runOnRepository(2, "restore", "--backup", "");
+        runOnRepository(2, "export", output, "--backup", "");
+        SOURCE.runJson(2, "backup", "--output", "");
+        assertThat(getExportFile()).doesNotExist();
+    }
+
+    @Test
     void holdOfAKilledBackupIsReleasedByTheCoordinator() {
         SOURCE.getAdmin()
                 .stop(
@@ -395,6 +463,11 @@ class RepositoryBackupTest {
 
     /** {@code afterCut} gets the backup's id, between the cut and the first upload. */
     private BackupManifest runBackup(ThrowingConsumer<String> afterCut) throws Exception {
+        return runBackup(catalog -> {}, afterCut);
+    }
+
+    private BackupManifest runBackup(ThrowingConsumer<Catalog> beforeCut, ThrowingConsumer<String> afterCut)
+            throws Exception {
         Duration timeout = Duration.ofSeconds(1);
         try (Repository opened = Repository.open(RepositoryAccess.newBuilder()
                         .setLocation(repository.toString())
@@ -406,6 +479,7 @@ class RepositoryBackupTest {
                 }
             };
             return new RepositoryBackup(SOURCE.getAdmin(), client, opened, timeout, notices).addBackup(false, cut -> {
+                beforeCut.accept(new Catalog(opened));
                 SOURCE.runJson(0, "stop");
                 StatusReply status = SOURCE.getAdmin().getBriefStatus();
                 assertThat(cut.takeCut(status, timeout, timeout)).isTrue();

@@ -13,12 +13,15 @@ import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The rows that the shards' replicas have pinned for one backup. They keep them until this is closed, or its process dies. */
 public final class BackupCut implements AutoCloseable {
@@ -60,10 +63,7 @@ public final class BackupCut implements AutoCloseable {
         long startNs = System.nanoTime();
         TakeCut.Builder request = TakeCut.newBuilder().setBackupId(backupId).setMaxPauseMs((int) maxPause.toMillis());
         for (int attempt = 1; ; attempt++) {
-            ClusterCut cut = Failures.awaitResult(
-                    client.takeCut(request.setAttempt(attempt).build(), baseCuts, status.getShardCount()),
-                    "cut the shards");
-            shards = cut.shards();
+            ClusterCut cut = runAttempt(request.setAttempt(attempt).build(), status.getShardCount());
             Failures.requireOk(cut.outcome());
             if (cut.oneInstant() || System.nanoTime() - startNs >= retryDuration.toNanos()) {
                 ChunkSpace space = new ChunkSpace(cut.shards().stream()
@@ -77,6 +77,23 @@ public final class BackupCut implements AutoCloseable {
                 return cut.oneInstant();
             }
             Thread.sleep(DELAY_PER_PAUSE * maxPause.toMillis());
+        }
+    }
+
+    /** However the attempt ends, {@link #close} then knows the replicas to release. */
+    private ClusterCut runAttempt(TakeCut request, int shardCount) throws InterruptedException {
+        CompletableFuture<Void> cancellation = new CompletableFuture<>();
+        CompletableFuture<ClusterCut> result = client.takeCut(request, baseCuts, shardCount, cancellation);
+        try {
+            return Failures.awaitResult(result, "cut the shards");
+        } finally {
+            cancellation.complete(null);
+            // A shard that this attempt has not reached still pins the cut of the previous one.
+            Map<Integer, ShardCut> cutsByShard = new TreeMap<>();
+            Stream.concat(shards.stream(), result.join().shards().stream())
+                    .filter(cut -> cut.getNodesCount() > 0)
+                    .forEach(cut -> cutsByShard.put(cut.getShard(), cut));
+            shards = List.copyOf(cutsByShard.values());
         }
     }
 

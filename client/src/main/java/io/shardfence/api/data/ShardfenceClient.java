@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 
 /**
@@ -174,13 +175,17 @@ public final class ShardfenceClient implements AutoCloseable {
         streamRows(sink, forwarding -> client.streamCut(node, cutQuery, header, timeoutMs, forwarding));
     }
 
-    /** For backups. See {@link ClusterClient#takeCut}. The future never fails. */
-    public CompletableFuture<ClusterCut> takeCut(TakeCut request, List<ShardEntryId> baseCuts, int shardCount) {
+    /** For backups. See {@link ClusterClient#takeCut}. The future never fails, and {@code cancellation} completes it early. */
+    public CompletableFuture<ClusterCut> takeCut(
+            TakeCut request, List<ShardEntryId> baseCuts, int shardCount, CompletionStage<?> cancellation) {
         return tracker.submitRequest(
                 runtime,
                 0,
                 failure -> new ClusterCut(Outcomes.createRetryable(failure.reason()), List.of(), false),
-                callback -> client.takeCut(request, baseCuts, shardCount, timeoutMs, callback));
+                callback -> {
+                    var unused = cancellation.thenRunAsync(
+                            client.takeCut(request, baseCuts, shardCount, timeoutMs, callback), runtime);
+                });
     }
 
     /** For backups. See {@link ClusterClient#sendBackupQuery}. The future never fails. */

@@ -181,14 +181,16 @@ public final class ClusterClient implements Endpoint {
                 .startAtCut(node, cutQuery, header);
     }
 
-    /** Makes one attempt to pin every shard at one instant. {@code timeoutMs} is per request. */
-    public void takeCut(
+    /** Makes one attempt to pin every shard at one instant. {@code timeoutMs} is per request. Returns a task that cancels it. */
+    public Runnable takeCut(
             TakeCut request,
             List<ShardEntryId> baseCuts,
             int shardCount,
             long timeoutMs,
             Consumer<ClusterCut> callback) {
-        new CutAttempt(queries, request, baseCuts, shardCount, timeoutMs, callback).start();
+        CutAttempt attempt = new CutAttempt(queries, request, baseCuts, shardCount, timeoutMs, callback);
+        attempt.start();
+        return attempt::cancelAttempt;
     }
 
     /** Sends {@code query} to {@code node}, whether or not that leads the shard. */

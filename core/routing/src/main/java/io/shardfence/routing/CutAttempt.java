@@ -32,6 +32,7 @@ final class CutAttempt {
     private final List<ShardCut> cuts;
     private Outcome outcome = Outcomes.createOk().build();
     private boolean unchanged = true;
+    private boolean finished;
 
     CutAttempt(
             ShardQueries queries,
@@ -50,6 +51,12 @@ final class CutAttempt {
 
     void start() {
         askLeaders(createQuery().setAction(CutAction.CUT_ACTION_PREPARE), this::prepareFollowers);
+    }
+
+    /** Ends the attempt at once, with the replicas that may have pinned a cut. */
+    void cancelAttempt() {
+        outcome = Outcomes.createRetryable("the cut was cancelled");
+        finishAttempt();
     }
 
     private void prepareFollowers() {
@@ -81,10 +88,16 @@ final class CutAttempt {
     }
 
     private void finishAttempt() {
-        callback.accept(new ClusterCut(outcome, cuts, isOk() && unchanged));
+        if (!finished) {
+            finished = true;
+            callback.accept(new ClusterCut(outcome, List.copyOf(cuts), isOk() && unchanged));
+        }
     }
 
     private void askLeaders(BackupQuery.Builder query, Runnable onSuccess) {
+        if (finished) {
+            return;
+        }
         int[] pendingCount = {cuts.size()};
         for (int index = 0; index < cuts.size(); index++) {
             int shard = index;

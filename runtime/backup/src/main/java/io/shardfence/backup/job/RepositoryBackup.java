@@ -130,6 +130,7 @@ public final class RepositoryBackup {
             List<ShardEntryId> baseCuts = pending.getManifest().getCutsList();
             cut.setBaseCuts(baseCuts);
             StatusReply held = taker.takeCut(cut);
+            catalog.requireHighestId(id);
             if (pending.getManifest().getLayersCount() > 0 && !ClusterCut.continuesBase(cut.getShards(), baseCuts)) {
                 notices.accept(
                         "taking a full backup, because the shards' logs do not contain the cut of the previous one");

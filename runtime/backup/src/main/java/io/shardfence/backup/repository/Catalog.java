@@ -87,7 +87,7 @@ public final class Catalog {
     }
 
     public String createBackupId(long timeUs) throws IOException {
-        int lastSequence = Stream.concat(listIds(PENDING_DIRECTORY).stream(), listBackupIds().stream())
+        int lastSequence = listPendingAndFinishedIds()
                 .mapToInt(id -> Integer.parseInt(id.substring(0, id.indexOf('-'))))
                 .max()
                 .orElse(0);
@@ -97,6 +97,24 @@ public final class Catalog {
                 lastSequence + 1,
                 TIME_FORMAT.format(Instant.ofEpochMilli(timeUs / 1000)),
                 ThreadLocalRandom.current().nextInt());
+    }
+
+    /**
+     * Fails if any backup has a higher id. Called after the cut of {@code backupId}, it proves that every backup with a higher
+     * id cuts later, which a prune and the choice of the newest backup assume.
+     */
+    public void requireHighestId(String backupId) throws IOException {
+        Optional<String> higherId = listPendingAndFinishedIds()
+                .filter(id -> id.compareTo(backupId) > 0)
+                .findFirst();
+        if (higherId.isPresent()) {
+            throw Failures.createRetryable("another `shardfence backup` began backup " + higherId.get()
+                    + " before the cut of backup " + backupId + " was recorded");
+        }
+    }
+
+    private Stream<String> listPendingAndFinishedIds() throws IOException {
+        return Stream.concat(listPendingIds().stream(), listBackupIds().stream());
     }
 
     public List<String> listPendingIds() throws IOException {
