@@ -1,12 +1,16 @@
 package io.shardfence.cli.support;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.shardfence.config.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
+import java.util.Set;
 
 /** Serializes the processes that edit one cluster file. An edit replaces the file, so the lock is on another beside it. */
 public final class ClusterFileLock implements AutoCloseable {
@@ -22,11 +26,17 @@ public final class ClusterFileLock implements AutoCloseable {
             throws IOException, InterruptedException {
         Path path = Path.of(clusterFile.toRealPath() + ".lock");
         long deadlineNs = System.nanoTime() + timeout.toNanos();
-        FileChannel channel = FileChannel.open(path, CREATE, WRITE);
+        try {
+            DurableFiles.copyOwnerAndMode(clusterFile, Files.createFile(path), Set.of(PosixFilePermission.OWNER_WRITE));
+        } catch (FileAlreadyExistsException e) {
+            // An earlier command has created it.
+        }
+        FileChannel channel = FileChannel.open(path, WRITE);
         try {
             while (channel.tryLock() == null) {
                 if (System.nanoTime() - deadlineNs >= 0) {
-                    throw new IOException("another `shardfence node` command holds " + path + "; nothing was changed");
+                    throw new IOException("another `shardfence node` command still holds " + path + " after "
+                            + timeout.toMillis() + " ms; nothing was changed");
                 }
                 Thread.sleep(POLL_INTERVAL_MS);
             }

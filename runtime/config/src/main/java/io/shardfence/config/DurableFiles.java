@@ -1,39 +1,70 @@
 package io.shardfence.config;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** File operations whose result survives a power loss. */
 public final class DurableFiles {
     private static final String DEVICE_ATTRIBUTE = "unix:dev";
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private DurableFiles() {}
 
-    /** Writes {@code text} so that a reader sees either the old file or the whole new one. */
+    /** Writes {@code text} so that a reader sees either the old file or the whole new one, which keeps the owner, group and mode. */
     public static void replaceFile(Path path, String text) {
-        writeAndRename(path, text);
+        writeAndRename(path, text, false);
     }
 
-    /** As {@link #replaceFile}, for a file that only its owner may read at any time. */
+    /** As {@link #replaceFile}, but only its owner may read a file that did not exist. */
     static void replaceSecretFile(Path path, String text) {
-        writeAndRename(path, text, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        writeAndRename(path, text, true);
     }
 
-    private static void writeAndRename(Path path, String text, FileAttribute<?>... attributes) {
+    /** Gives {@code target} the mode of {@code source} plus {@code addedPermissions}, and its owner and group where the caller may. */
+    public static void copyOwnerAndMode(Path source, Path target, Set<PosixFilePermission> addedPermissions)
+            throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+        PosixFileAttributeView view =
+                Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        Set<PosixFilePermission> permissions = new HashSet<>(attributes.permissions());
+        permissions.addAll(addedPermissions);
+        // Some file systems have one fixed mode, and refuse every chmod.
+        if (!view.readAttributes().permissions().equals(permissions)) {
+            view.setPermissions(permissions);
+        }
+        try {
+            view.setGroup(attributes.group());
+            view.setOwner(attributes.owner());
+        } catch (FileSystemException e) {
+            // Only root may set another owner, or a group of which the caller is not a member.
+        }
+    }
+
+    private static void writeAndRename(Path path, String text, boolean secret) {
         try {
             // A rename would replace a symbolic link instead of its target.
             Path target = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
@@ -42,9 +73,16 @@ public final class DurableFiles {
             // With a shared name, one writer could rename the incomplete file of another.
             Path temporaryPath = directory.resolve(target.getFileName() + "."
                     + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".tmp");
-            Files.createFile(temporaryPath, attributes);
-            try {
-                Files.writeString(temporaryPath, text, WRITE, SYNC);
+            boolean targetExists = Files.exists(target);
+            FileAttribute<?>[] attributes =
+                    secret || targetExists ? new FileAttribute<?>[] {OWNER_ONLY} : new FileAttribute<?>[0];
+            FileChannel channel = FileChannel.open(temporaryPath, Set.of(CREATE_NEW, WRITE), attributes);
+            try (channel) {
+                if (targetExists) {
+                    copyOwnerAndMode(target, temporaryPath, Set.of());
+                }
+                Channels.newOutputStream(channel).write(text.getBytes(StandardCharsets.UTF_8));
+                channel.force(true);
                 Files.move(temporaryPath, target, StandardCopyOption.ATOMIC_MOVE);
             } finally {
                 Files.deleteIfExists(temporaryPath);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -57,6 +58,22 @@ class DurableFilesTest {
         }
 
         assertThat(directory.toFile().list()).containsExactly("cluster.yaml");
+    }
+
+    @Test
+    void replacedFileKeepsItsOwnerGroupAndMode() throws IOException {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), "old");
+        Files.setAttribute(path, "unix:mode", 0460);
+        if (Files.getAttribute(path, "unix:uid").equals(0)) {
+            Files.setAttribute(path, "unix:uid", 1234);
+            Files.setAttribute(path, "unix:gid", 5678);
+        }
+        Map<String, Object> expectedAttributes = Files.readAttributes(path, "unix:uid,gid,mode");
+
+        DurableFiles.replaceFile(path, "new");
+        assertThat(Files.readAttributes(path, "unix:uid,gid,mode")).isEqualTo(expectedAttributes);
+        DurableFiles.replaceSecretFile(path, "secret");
+        assertThat(Files.readAttributes(path, "unix:uid,gid,mode")).isEqualTo(expectedAttributes);
     }
 
     @Test
