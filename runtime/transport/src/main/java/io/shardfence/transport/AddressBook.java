@@ -22,10 +22,17 @@ final class AddressBook {
     private final Executor logicExecutor;
     private final WarningLog warnings;
     private final Map<Integer, NodeInfo> nodes = new HashMap<>();
+    private final Map<Integer, NodeInfo> configuredNodes = new HashMap<>();
 
     AddressBook(Executor logicExecutor, WarningLog warnings) {
         this.logicExecutor = logicExecutor;
         this.warnings = warnings;
+    }
+
+    /** Sets the addresses of the cluster file. A node binds those, so they override the ones with which it joined. */
+    void setConfiguredNodes(List<NodeInfo> fileNodes) {
+        fileNodes.forEach(node -> configuredNodes.put(node.getId(), node));
+        nodes.putAll(configuredNodes);
     }
 
     /**
@@ -34,7 +41,9 @@ final class AddressBook {
      */
     List<Integer> updateNodes(List<NodeInfo> newNodes) {
         List<Integer> changedIds = new ArrayList<>();
-        for (NodeInfo node : newNodes) {
+        for (NodeInfo stored : newNodes) {
+            NodeInfo configured = configuredNodes.get(stored.getId());
+            NodeInfo node = configured != null && configured.getName().equals(stored.getName()) ? configured : stored;
             NodeInfo previous = nodes.put(node.getId(), node);
             if (previous != null
                     && !(previous.getHost().equals(node.getHost()) && previous.getPeerPort() == node.getPeerPort())) {

@@ -11,6 +11,7 @@ import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.NodeInfo;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,13 +50,14 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
         Credentials credentials = file.getCredentials();
         TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
         sockets = nodeId == 0 ? SocketBudget.createUnlimited() : new SocketBudget(DescriptorLimits.readProcessLimits());
+        List<NodeInfo> fileNodes = file.toSpec().getTopology().getNodesList();
         Function<Boolean, PeerNetwork> networkFactory = carriesTables -> {
             EventLoopGroup group = carriesTables
                     ? Sockets.createEventLoopGroup("table-loop", Thread.MIN_PRIORITY)
                     : Sockets.createEventLoopGroup("shardfence-loop", Thread.NORM_PRIORITY);
             groups.add(group);
             EventLoop loop = group.next();
-            return new PeerNetwork(
+            PeerNetwork created = new PeerNetwork(
                     loop,
                     new EventLoopScheduler(loop, onFailure),
                     file.clusterId(),
@@ -63,13 +65,14 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
                     tls,
                     sockets,
                     carriesTables);
+            created.getAddressBook().setConfiguredNodes(fileNodes);
+            return created;
         };
         network = networkFactory.apply(false);
         eventLoop = network.getEventLoop();
         scheduler = network.getScheduler();
         laneRouter = nodeId == 0 ? null : new LaneRouter(nodeId, network, networkFactory.apply(true));
         Network allLanes = laneRouter == null ? network : laneRouter;
-        allLanes.setNodes(file.toSpec().getTopology().getNodesList());
         environment = new Environment(
                 nodeId,
                 scheduler,
