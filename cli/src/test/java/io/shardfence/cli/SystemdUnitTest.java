@@ -38,6 +38,13 @@ class SystemdUnitTest {
     }
 
     @Test
+    void unitRetriesEveryFailureWithoutALimit() throws Exception {
+        assertThat(Files.readAllLines(UNIT_FILE))
+                .containsSubsequence("[Unit]", "StartLimitIntervalSec=0", "[Service]", "Restart=on-failure")
+                .noneMatch(line -> line.startsWith("RestartPreventExitStatus"));
+    }
+
+    @Test
     void markerOutlivesAFailedStartAndIsDeletedWhenTheClusterHasFormed() throws Exception {
         Path marker = Files.createFile(stateDirectory.resolve("coordinator-1.bootstrap"));
         int port = Ports.findFreeRange(5);

@@ -10,6 +10,7 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.config.Credentials;
 import java.io.File;
 import java.security.cert.CertificateException;
+import java.time.Instant;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -79,7 +80,9 @@ public final class TlsContexts {
             credentials.readCertificate(name).checkValidity();
         } catch (CertificateException e) {
             throw new ConfigException(
-                    "certificate " + credentials.getFile(name) + " is not valid now: " + e.getMessage(), e);
+                    "certificate " + credentials.getFile(name) + " is not valid at this machine's time, "
+                            + Instant.now() + ": " + e.getMessage(),
+                    e);
         }
     }
 
