@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @CommandLine.Command(description = "Abort a job, and return once it can change no owner.")
 public final class AbortCommand extends ChangeCommand {
-    private static final Duration FILE_UPDATE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FILE_UPDATE_TIMEOUT = Duration.ofSeconds(4);
 
     @Parameters(paramLabel = "JOB", description = "The job id.")
     private String job;
@@ -28,10 +28,12 @@ public final class AbortCommand extends ChangeCommand {
     protected int runCommand(AdminClient admin) throws InterruptedException {
         Command.Builder command = Command.newBuilder();
         command.getAbortBuilder().setJob(job).setWaitCleanup(waitCleanup);
-        CommandReply reply = submitCommand(admin.withTimeout(getRemainingTimeout()), "abort", command);
+        Duration timeout = getRemainingTimeout();
+        long startNs = System.nanoTime();
+        CommandReply reply = submitCommand(admin.withTimeout(timeout), "abort", command);
         Outcome outcome = reply.getOutcome();
         if (outcome.hasNodeId()) {
-            updateClusterFile(admin);
+            updateClusterFile(admin, timeout.minusNanos(System.nanoTime() - startNs));
         }
         return reportReply(
                 reply,
@@ -42,10 +44,10 @@ public final class AbortCommand extends ChangeCommand {
     }
 
     /** The abort has succeeded whatever happens here, so a failure must not change the exit code. */
-    private void updateClusterFile(AdminClient admin) throws InterruptedException {
+    private void updateClusterFile(AdminClient admin, Duration remainingTime) throws InterruptedException {
+        long timeoutMs = Math.max(0, Math.min(FILE_UPDATE_TIMEOUT.toMillis(), remainingTime.toMillis()));
         try {
-            LeavingMarks.unmarkKeptNodes(
-                    admin.withTimeout(FILE_UPDATE_TIMEOUT), getClusterFile().path(), FILE_UPDATE_TIMEOUT);
+            LeavingMarks.unmarkKeptNodes(admin, getClusterFile().path(), Duration.ofMillis(timeoutMs));
         } catch (IOException | RuntimeException e) {
             printNotice("The cluster file may still list the node as `leaving`; repeat this command to update it: "
                     + Text.escapeUnprintable(String.valueOf(e.getMessage())));

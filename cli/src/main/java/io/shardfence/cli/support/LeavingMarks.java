@@ -13,13 +13,16 @@ import java.util.List;
 public final class LeavingMarks {
     private LeavingMarks() {}
 
-    /** Unmarks the nodes that the coordinator keeps, so that {@code local up} starts them again. */
-    public static void unmarkKeptNodes(AdminClient admin, Path clusterFilePath, Duration lockTimeout)
+    /** Unmarks the nodes that the coordinator keeps. The lock and the query share {@code timeout}. */
+    public static void unmarkKeptNodes(AdminClient admin, Path clusterFilePath, Duration timeout)
             throws IOException, InterruptedException {
-        try (ClusterFileLock unused = ClusterFileLock.acquireLock(clusterFilePath, lockTimeout)) {
+        long startNs = System.nanoTime();
+        try (ClusterFileLock unused = ClusterFileLock.acquireLock(clusterFilePath, timeout)) {
             ClusterFile file = ClusterFile.load(clusterFilePath);
             List<String> names = new ArrayList<>(file.leavingNames());
-            names.removeAll(listKeptNodes(admin));
+            long remainingMs =
+                    Math.max(1, timeout.minusNanos(System.nanoTime() - startNs).toMillis());
+            names.removeAll(listKeptNodes(admin.withTimeout(Duration.ofMillis(remainingMs))));
             file.withLeavingNames(names).save();
         }
     }
