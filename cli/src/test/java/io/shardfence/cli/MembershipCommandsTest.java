@@ -7,11 +7,18 @@ import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.cli.support.ClusterFileLock;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -45,6 +52,10 @@ class MembershipCommandsTest {
                 .doesNotContain("server-1");
         assertThat(cluster.getLocalCluster().getClusterFile().leavingNames()).containsExactly("coordinator-1");
         cluster.runJson(0, "stop", "--wait-cleanup");
+
+        cluster.killNode("coordinator-1");
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+        assertThat(cluster.getLocalCluster().getNode("coordinator-1").process()).isNull();
     }
 
     @Test
@@ -113,6 +124,70 @@ class MembershipCommandsTest {
         ClusterFile file = cluster.getLocalCluster().getClusterFile();
         assertThat(file.leavingNames()).isEmpty();
         assertThat(file.getNode("server-1").id()).isGreaterThan(oldId);
+    }
+
+    @Test
+    void removedNodeNeitherReturnsByAReplayNorPassesAnythingToItsSuccessor() throws IOException {
+        Path path = cluster.getLocalCluster().getClusterFilePath();
+        Files.setAttribute(path, "unix:mode", 0660);
+        cluster.runJson(0, "stop");
+        cluster.runJson(0, "node", "add", "server-4", "--zone", "old", "--id", "add");
+        assertThat(Files.getPosixFilePermissions(Path.of(path + ".lock")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-rw----"));
+        ClusterFile staleFile = ClusterFile.load(path);
+        cluster.runJson(0, "node", "remove", "server-4");
+        cluster.runJson(0, "start");
+        waitUntilRemoved("server-4");
+        cluster.runJson(0, "node", "add", "server-5");
+        ClusterFile currentFile = ClusterFile.load(path);
+
+        cluster.runJson(0, "node", "add", "server-4", "--zone", "old", "--id", "add");
+        cluster.runJson(3, "node", "add", "server-4", "--zone", "other", "--id", "add");
+        assertThat(ClusterFile.load(path)).isEqualTo(currentFile);
+
+        staleFile.save();
+        int id = cluster.runJson(0, "node", "add", "server-4")
+                .at("/outcome/node_id")
+                .asInt();
+        cluster.runJson(0, "node", "add", "server-4", "--zone", "old", "--id", "add");
+        assertThat(ClusterFile.load(path).getNode("server-4"))
+                .extracting(NodeEntry::id, NodeEntry::zone)
+                .containsExactly(id, "");
+    }
+
+    @Test
+    void localUpStartsANodeWhoseRemovalIsUnfinished() {
+        cluster.runJson(0, "stop");
+        cluster.runJson(0, "node", "replace", "server-1", "server-4");
+        cluster.killNode("server-1");
+
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+
+        assertThat(cluster.getLocalCluster().getNode("server-1").process()).isNotNull();
+    }
+
+    @Test
+    void abortWaitsForTheClusterFileOnlyWithinItsTimeout() throws IOException, InterruptedException {
+        Path path = cluster.getLocalCluster().getClusterFilePath();
+        Path errors = cluster.getDirectory().resolve("abort.err");
+        cluster.runJson(0, "stop");
+        cluster.runJson(0, "node", "replace", "server-1", "server-4", "--id", "replace");
+        ProcessBuilder abort = new ProcessBuilder(
+                        Cli.writeExecutable(cluster.getDirectory()).toString(),
+                        "abort",
+                        "replace",
+                        "--id=abort",
+                        "--timeout=2s",
+                        "--cluster=" + path)
+                .redirectError(errors.toFile());
+
+        try (ClusterFileLock unused = ClusterFileLock.acquireLock(path, Duration.ZERO)) {
+            TestCluster.waitUntil("the abort succeeds", () -> abort.start().waitFor() == 0);
+        }
+
+        Matcher lockTimeout = Pattern.compile("lock after (\\d+) ms").matcher(Files.readString(errors));
+        assertThat(lockTimeout.find()).isTrue();
+        assertThat(Integer.parseInt(lockTimeout.group(1))).isLessThan(2_000);
     }
 
     @Test

@@ -10,8 +10,9 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** Changes the membership in the coordinator log, and then in the cluster file. */
 abstract class ChangeNodeCommand extends ChangeCommand {
     /** Returns the node that joins, if any. Its default ports depend on the nodes that {@code file} lists. */
-    abstract @Nullable NodeEntry createAddedNode(ClusterFile file);
+    abstract @Nullable NodeEntry createAddedNode(ClusterFile file, @Nullable NodeInfo recorded);
+
+    /** Returns an empty string if no node joins. */
+    abstract String getAddedName();
 
     /** {@code removedName} is empty if no node leaves. */
     final int changeMembership(AdminClient admin, String removedName) throws IOException, InterruptedException {
@@ -30,22 +34,36 @@ abstract class ChangeNodeCommand extends ChangeCommand {
     }
 
     private int changeMembership(AdminClient admin, ClusterFile file, String removedName) throws IOException {
-        NodeEntry added = createAddedNode(file);
+        String id = findId();
+        NodeInfo recorded = id == null || getAddedName().isEmpty() ? null : RecordedNodes.findAddedNode(admin, id);
         List<String> removedNames = findRemovedNodes(admin, file);
-        if (added != null) {
+        NodeEntry added = createAddedNode(dropPredecessor(file, removedNames), recorded);
+        if (added != null && recorded == null) {
             // Refuses an entry that the file could not hold, such as a port clash, before anything is recorded.
             ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(file, removedNames), added, "");
         }
         Command.Builder command = Command.newBuilder().setChangeNode(createChange(added, removedName));
         CommandReply reply = submitCommand(admin, "node", command);
-        if (ExitCodes.getExitCode(reply) == ExitCodes.OK) {
-            // A replay must not mark a node whose removal has been aborted since.
-            boolean isKept =
-                    reply.getReplayed() && LeavingMarks.listKeptNodes(admin).contains(removedName);
-            updateClusterFile(reply, added, isKept ? "" : removedName, removedNames);
+        if (ExitCodes.getExitCode(reply) != ExitCodes.OK) {
+            return reportReply(reply, () -> "");
         }
+        NodeEntry numbered = added == null
+                ? null
+                : ClusterFileEdits.withId(added, reply.getOutcome().getNodeId());
+        // A replay must neither list a node that has left since, nor mark one whose removal has been aborted since.
+        boolean hasLeft = reply.getReplayed()
+                && numbered != null
+                && !numbered.isMemberOf(admin.getShards().getNodesList());
+        boolean isKept =
+                reply.getReplayed() && LeavingMarks.listKeptNodes(admin).contains(removedName);
+        if (hasLeft) {
+            printNotice("The node " + getAddedName()
+                    + " that this command added has left since. To add it again, use a new --id.");
+        }
+        NodeEntry member = hasLeft ? null : numbered;
+        updateClusterFile(reply, member, isKept ? "" : removedName, removedNames);
         return reportReply(
-                reply, () -> describeChange(added, removedName) + describeJob(file, removedName, reply.getId()));
+                reply, () -> describeChange(member, removedName) + describeJob(file, removedName, reply.getId()));
     }
 
     void applyOptions(io.shardfence.protocol.wire.ChangeNodeCommand.Builder change) {}
@@ -59,25 +77,34 @@ abstract class ChangeNodeCommand extends ChangeCommand {
                 .build();
     }
 
-    /** Returns the nodes that the file marks as leaving and that the coordinator no longer lists. */
-    private List<String> findRemovedNodes(AdminClient admin, ClusterFile file) {
-        List<String> names = new ArrayList<>(file.leavingNames());
-        if (!names.isEmpty()) {
-            admin.getShards().getNodesList().forEach(node -> names.remove(node.getName()));
+    /** Returns the nodes of {@code file} that have left, among those that are marked as leaving or have the added name. */
+    final List<String> findRemovedNodes(AdminClient admin, ClusterFile file) {
+        List<NodeEntry> candidates = file.nodes().stream()
+                .filter(node ->
+                        file.leavingNames().contains(node.name()) || node.name().equals(getAddedName()))
+                .toList();
+        if (candidates.isEmpty()) {
+            return List.of();
         }
-        return names;
+        List<NodeSummary> members = admin.getShards().getNodesList();
+        return candidates.stream()
+                .filter(node -> !node.isMemberOf(members))
+                .map(NodeEntry::name)
+                .toList();
+    }
+
+    /** A removed node must not supply the defaults of the next one with its name. */
+    final ClusterFile dropPredecessor(ClusterFile file, List<String> removedNames) {
+        return removedNames.contains(getAddedName()) ? file.withoutNode(getAddedName()) : file;
     }
 
     private void updateClusterFile(
             CommandReply reply, @Nullable NodeEntry added, String removedName, List<String> removedNames)
             throws IOException {
-        NodeEntry numbered = added == null
-                ? null
-                : ClusterFileEdits.withId(added, reply.getOutcome().getNodeId());
         try {
             ClusterFile file =
                     ClusterFileEdits.dropNodes(ClusterFile.load(getClusterFile().path()), removedNames);
-            ClusterFileEdits.applyChange(file, numbered, removedName).save();
+            ClusterFileEdits.applyChange(file, added, removedName).save();
         } catch (RuntimeException e) {
             printNotice("The cluster has changed, but its file has not. Fix the cause below, and repeat this command"
                     + " with --id " + Text.quoteForShell(reply.getId()));

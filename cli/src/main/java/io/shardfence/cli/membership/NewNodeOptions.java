@@ -2,13 +2,14 @@ package io.shardfence.cli.membership;
 
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.NodeInfo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Describes a node that joins. Its defaults depend only on the cluster file, so a retry has the same arguments. */
+/** Describes a node that joins. */
 final class NewNodeOptions {
     @Option(names = "--host", paramLabel = "HOST", description = "Its address (default in a local cluster: loopback).")
     private @Nullable String host;
@@ -33,6 +34,17 @@ final class NewNodeOptions {
 
     @Option(names = "--data-directory", paramLabel = "PATH", description = "Default: beside those of its peers.")
     private @Nullable String dataDirectory;
+
+    /** Takes the omitted options from the node that an earlier attempt has recorded, so that a retry has the same arguments. */
+    void applyRecordedDefaults(@Nullable NodeInfo recorded) {
+        if (recorded != null) {
+            host = Objects.requireNonNullElse(host, recorded.getHost());
+            zone = Objects.requireNonNullElse(zone, recorded.getZone());
+            peerPort = Objects.requireNonNullElse(peerPort, recorded.getPeerPort());
+            httpPort = Objects.requireNonNullElse(httpPort, recorded.getHttpPort());
+            respPort = Objects.requireNonNullElse(respPort, recorded.getRespPort());
+        }
+    }
 
     /** Returns the node with an id that is free in {@code file}; the coordinator assigns the real one. */
     NodeEntry createEntry(ClusterFile file, String name, NodeEntry.Role role, @Nullable NodeEntry replaced) {
@@ -61,7 +73,10 @@ final class NewNodeOptions {
         if (host == null && file.getCredentials() != null) {
             throw new IllegalArgumentException("--host is required in a multi-machine cluster");
         }
-        NodeEntry peer = file.getNodes(role).get(0);
+        NodeEntry peer = file.getNodes(role).stream()
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        file.path() + " lists no current " + role + "; use a newer copy of the cluster file"));
         String address = Objects.requireNonNullElse(host, peer.host());
         List<Integer> ports = choosePorts(file, peer, address);
         return new NodeEntry(

@@ -10,6 +10,7 @@ import io.shardfence.cli.support.Table;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.ProtoTrees;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
@@ -72,8 +73,14 @@ public final class NodeCommand extends CommandGroup {
         }
 
         @Override
-        NodeEntry createAddedNode(ClusterFile file) {
+        NodeEntry createAddedNode(ClusterFile file, @Nullable NodeInfo recorded) {
+            options.applyRecordedDefaults(recorded);
             return options.createEntry(file, name, role, null);
+        }
+
+        @Override
+        String getAddedName() {
+            return name;
         }
     }
 
@@ -94,11 +101,20 @@ public final class NodeCommand extends CommandGroup {
         }
 
         @Override
-        NodeEntry createAddedNode(ClusterFile file) {
-            // In a retry the file may already list the new node instead of the old one.
-            NodeEntry replacement = ClusterFileEdits.findNode(file, newName);
-            NodeEntry.Role role = (replacement == null ? file.getNode(oldName) : replacement).role();
+        NodeEntry createAddedNode(ClusterFile file, @Nullable NodeInfo recorded) {
+            // In a retry the file may no longer list the old node.
+            NodeEntry.Role role = recorded == null
+                    ? file.getNode(oldName).role()
+                    : recorded.getRole() == NodeRole.NODE_ROLE_SERVER
+                            ? NodeEntry.Role.SERVER
+                            : NodeEntry.Role.COORDINATOR;
+            options.applyRecordedDefaults(recorded);
             return options.createEntry(file, newName, role, ClusterFileEdits.findNode(file, oldName));
+        }
+
+        @Override
+        String getAddedName() {
+            return newName;
         }
     }
 
@@ -114,8 +130,13 @@ public final class NodeCommand extends CommandGroup {
 
         @Override
         @Nullable
-        NodeEntry createAddedNode(ClusterFile file) {
+        NodeEntry createAddedNode(ClusterFile file, @Nullable NodeInfo recorded) {
             return null;
+        }
+
+        @Override
+        String getAddedName() {
+            return "";
         }
     }
 }

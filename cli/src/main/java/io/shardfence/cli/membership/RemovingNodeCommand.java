@@ -8,6 +8,7 @@ import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
+import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.NodePlanReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -52,7 +53,8 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
             throw new IllegalArgumentException("the name of the node that leaves must not be empty");
         }
         if (dryRun) {
-            NodePlanReply plan = admin.getNodePlan(createChange(createAddedNode(getClusterFile()), name));
+            ClusterFile file = dropPredecessor(getClusterFile(), findRemovedNodes(admin, getClusterFile()));
+            NodePlanReply plan = admin.getNodePlan(createChange(createAddedNode(file, null), name));
             printResult(plan, () -> describePlan(plan));
             return ExitCodes.OK;
         }

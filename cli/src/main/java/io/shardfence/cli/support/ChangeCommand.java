@@ -24,6 +24,11 @@ public abstract class ChangeCommand extends ClusterCommand {
         return id;
     }
 
+    /** Returns null if there is no {@code --id}, and none has been generated yet. */
+    protected final @Nullable String findId() {
+        return id;
+    }
+
     protected final CommandReply submitCommand(AdminClient admin, String idPrefix, Command.Builder command) {
         return admin.executeCommand(command.setId(getId(idPrefix)).build());
     }

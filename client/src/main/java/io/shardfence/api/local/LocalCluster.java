@@ -3,6 +3,7 @@ package io.shardfence.api.local;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.NodeSummary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -65,7 +68,7 @@ public final class LocalCluster {
         }
         LocalCluster cluster = new LocalCluster(directory);
         try {
-            cluster.startNodes(cluster.getNodes(), true);
+            cluster.runStartup(cluster::startMembers);
         } catch (LocalClusterException e) {
             if (isNew) {
                 cluster.deleteFiles(DATA_DIRECTORY, CLUSTER_FILE, BOOTSTRAP_MARKER);
@@ -106,7 +109,7 @@ public final class LocalCluster {
 
     /** Starts one node unless it is running, and returns once its ports are open. */
     public LocalNode startNode(String name) {
-        startNodes(List.of(getNode(name)), false);
+        runStartup(startup -> startup.startNodes(List.of(getNode(name))));
         return getNode(name);
     }
 
@@ -150,14 +153,38 @@ public final class LocalCluster {
         file.save();
     }
 
-    private void startNodes(List<LocalNode> nodes, boolean awaitShards) {
+    /** Only the coordinators know whether a leaving node has left, and their quorum may need a leaving coordinator. */
+    private void startMembers(Startup startup) {
+        List<LocalNode> leavingNodes =
+                getClusterFile().leavingNames().stream().map(this::getNode).toList();
+        List<LocalNode> leavingCoordinators = leavingNodes.stream()
+                .filter(node -> node.entry().role() == NodeEntry.Role.COORDINATOR
+                        && node.process() == null
+                        && Files.exists(node.dataDirectory())
+                        && Ports.findBusyPort(node.entry()).isEmpty())
+                .toList();
+        startup.startNodes(
+                Stream.concat(getNodes().stream(), leavingCoordinators.stream()).toList());
+        if (!leavingNodes.isEmpty()) {
+            List<NodeSummary> members = startup.awaitMembers();
+            for (LocalNode node : leavingCoordinators) {
+                if (!node.entry().isMemberOf(members)) {
+                    startup.cancelLaunch(node);
+                }
+            }
+            startup.startNodes(leavingNodes.stream()
+                    .filter(node -> node.entry().isMemberOf(members))
+                    .map(node -> getNode(node.entry().name()))
+                    .toList());
+        }
+        startup.awaitServingShards();
+    }
+
+    private void runStartup(Consumer<Startup> steps) {
         boolean bootstrap = Files.exists(directory.resolve(BOOTSTRAP_MARKER));
         try (Startup startup = new Startup(getClusterFile(), processes, bootstrap)) {
             try {
-                startup.startNodes(nodes);
-                if (awaitShards) {
-                    startup.awaitServingShards();
-                }
+                steps.accept(startup);
             } catch (LocalClusterException e) {
                 killProcesses(startup.getLaunchedProcesses());
                 throw e;

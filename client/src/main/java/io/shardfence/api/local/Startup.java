@@ -5,6 +5,7 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.NodeSummary;
 import io.shardfence.protocol.wire.ShardSummary;
 import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
@@ -54,6 +55,36 @@ final class Startup implements AutoCloseable {
                         + START_TIMEOUT.toSeconds() + " s; see " + node.logFile());
             }
         }
+    }
+
+    /** Returns the nodes that the coordinator leader lists, once there is one. */
+    List<NodeSummary> awaitMembers() {
+        List<NodeSummary> members = new ArrayList<>();
+        boolean answered = Polling.waitUntil(START_TIMEOUT, () -> {
+            checkLaunches();
+            try {
+                return members.addAll(
+                        admin.withTimeout(QUERY_TIMEOUT).getShards().getNodesList());
+            } catch (AdminException e) {
+                waitReason = e.getOutcome().getReason();
+                return false;
+            }
+        });
+        if (!answered) {
+            throw new LocalClusterException(
+                    "the coordinators did not answer within " + START_TIMEOUT.toSeconds() + " s: " + waitReason);
+        }
+        return members;
+    }
+
+    /** Kills the process that this has launched for {@code node}. */
+    void cancelLaunch(LocalNode node) {
+        Launch launch = launches.stream()
+                .filter(candidate -> candidate.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+        launches.remove(launch);
+        launch.process().destroyForcibly().onExit().join();
     }
 
     void awaitServingShards() {

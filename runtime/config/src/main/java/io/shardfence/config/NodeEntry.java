@@ -2,6 +2,7 @@ package io.shardfence.config;
 
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.NodeSummary;
 import java.util.List;
 import java.util.Locale;
 
@@ -93,6 +94,13 @@ public record NodeEntry(
                 .setRespPort(respPort)
                 .setZone(zone)
                 .build();
+    }
+
+    /** Returns whether {@code members} has this node, and not only a successor with its name. */
+    public boolean isMemberOf(List<NodeSummary> members) {
+        // A coordinator that reports no ids must not make every node appear removed.
+        return members.stream()
+                .anyMatch(member -> member.getName().equals(name) && (member.getId() == id || member.getId() == 0));
     }
 
     public List<Integer> getPorts() {

@@ -125,6 +125,7 @@ record StatusQueries(
         }
         for (NodeInfo node : topology.getNodesList()) {
             reply.addNodes(NodeSummary.newBuilder()
+                    .setId(node.getId())
                     .setName(node.getName())
                     .setRole(node.getRole())
                     .setAlive(context.liveness().isReachable(node.getId()))
