@@ -1,14 +1,15 @@
 /*
  * The rollback guard: one shard's fence against a coordinator log that may lose committed entries.
  *
- * A log is the bit set of its actions, which are numbered in the order of their creation. The
+ * A log is the bit set of its decisions, which are numbered in the order of their creation. Other
+ * entries are left out. Leaderships are numbered too, which stands for their random ids. The
  * network retains one directive and one report, and delivers each any number of times.
  */
 
 #include "checks.pml"
 
-#ifndef ACTIONS
-#define ACTIONS 4
+#ifndef DECISIONS
+#define DECISIONS 4
 #endif
 
 byte maxTerm = 3;
@@ -18,107 +19,102 @@ bool losesEntries;
 mtype = {
   RollbackIsFenced,
   NoFalseRollback,
-  RollbackIsMarked, ElectionHidesRollback, RepeatedTermHidesRollback /* reachability goals */
+  RollbackIsMarked, LostTermIsPassed /* reachability goals */
 };
 mtype = {
   no_rollback_fence,     /* a shard accepts any higher term */
+  decisions_are_counted, /* a decision is identified by its index alone */
   repeated_term_passes,  /* a term is identified by its number alone */
-  volatile_rollback,     /* the finding lives in the leader's memory */
-  deposed_leader_lists   /* a deposed leader lists what it applied in a later term */
+  lost_term_is_rollback  /* a fence of a lost term counts as a lost decision */
 };
 
-typedef Stamp { byte term; byte inheritedCount; byte sequence; byte log }
+typedef Stamp { byte term; byte leadership; byte sequence; byte log }
+typedef Decision { byte term; byte leadership; byte index }
 
 Stamp leader;              /* its log is the coordinator's applied state */
-Stamp deposedLeader;       /* only deposed_leader_lists writes it */
 Stamp directive, fence, report;
 bool isRolledBack;
-byte actionTerms[ACTIONS];
-byte createdActionCount, directiveCount;
+Decision decisions[DECISIONS];
+byte decisionCount, leadershipCount, directiveCount;
 
-/* History variables. The last two are the cases that the guard does not cover. */
-byte lostActions;
-bool isFenceReported;
-bool hasElectionBeforeReport;
-bool hasIdenticalTerm;     /* the first term after the loss has the fence's number and inherited count */
+/* History variables. */
+bool hasLostEntries, hasPassedTerm;
+byte lostDecisions;
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
-#define actionCountOf(stamp) COUNT(stamp.log)
 
 inline copyStamp(destination, source) {
   destination.term = source.term;
-  destination.inheritedCount = source.inheritedCount;
+  destination.leadership = source.leadership;
   destination.sequence = source.sequence;
   destination.log = source.log
 }
 
-/* ---- Coordinator: ClusterState, DirectiveSender and RollbackDetector ---- */
+/* Decisions.includes, for the latest decision of the log `seen`. */
+#define latestOf(log) ((log) >= 8 -> 3 : ((log) >= 4 -> 2 : ((log) >= 2 -> 1 : 0)))
+#define covers(log, own, seen) \
+  (CONTAINS(log, own) && decisions[own].index >= decisions[latestOf(seen)].index \
+   && (decisions[own].leadership == decisions[latestOf(seen)].leadership || HAS_RACE(decisions_are_counted)))
+#define includes(log, seen) \
+  ((seen) == 0 || covers(log, 0, seen) || covers(log, 1, seen) || covers(log, 2, seen) || covers(log, 3, seen))
 
-inline ApplyAction() {
-  printf("STEP ApplyAction action=%d\n", createdActionCount);
-  leader.log = leader.log | BIT(createdActionCount);
-  actionTerms[createdActionCount] = leader.term;
-  createdActionCount++
+/* ---- Coordinator: DecisionHistory, DirectiveSender and RollbackDetector ---- */
+
+inline Decide() {
+  printf("STEP Decide decision=%d\n", decisionCount);
+  leader.log = leader.log | BIT(decisionCount);
+  decisions[decisionCount].term = leader.term;
+  decisions[decisionCount].leadership = leader.leadership;
+  decisions[decisionCount].index = COUNT(leader.log);
+  decisionCount++
 }
 
-inline enterTerm(newTerm) {
+inline BeginTerm(newTerm) {
+  leadershipCount++;
   leader.term = newTerm;
-  leader.inheritedCount = actionCountOf(leader);
+  leader.leadership = leadershipCount;
   leader.sequence = 0;
-  printf("STEP BeginTerm term=%d inherited=%d\n", leader.term, leader.inheritedCount)
+  printf("STEP BeginTerm term=%d\n", leader.term)
 }
 
-inline BeginTerm() {
-  if
-  :: HAS_RACE(deposed_leader_lists) -> copyStamp(deposedLeader, leader)
-  :: else
-  fi;
-  isRolledBack = isRolledBack && !HAS_RACE(volatile_rollback);
-  hasElectionBeforeReport = hasElectionBeforeReport || (lostActions != 0 && !isFenceReported);
-  enterTerm(leader.term + 1)
-}
-
-/* All coordinators restart with the first keptCount actions, which ends the messages in flight. */
+/* All coordinators restart with the first keptCount decisions, which ends the messages in flight. */
 #define canLoseEntries(keptCount, nextTerm) \
-  (losesEntries && lostActions == 0 && keptCount < createdActionCount \
-   && (keptCount == 0 || nextTerm > actionTerms[keptCount - 1]))
+  (losesEntries && !hasLostEntries && keptCount <= decisionCount \
+   && (keptCount == 0 || nextTerm > decisions[keptCount - 1].term))
 inline LoseEntries(keptCount, nextTerm) {
   printf("STEP LoseEntries kept=%d\n", keptCount);
-  lostActions = leader.log & ~(BIT(keptCount) - 1);
-  leader.log = leader.log & ~lostActions;
+  hasLostEntries = true;
+  lostDecisions = leader.log & ~(BIT(keptCount) - 1);
+  leader.log = leader.log & ~lostDecisions;
   copyStamp(directive, fence);
   copyStamp(report, fence);
-  enterTerm(nextTerm);
-  hasIdenticalTerm = leader.term == fence.term && leader.inheritedCount == fence.inheritedCount
+  BeginTerm(nextTerm)
 }
 
-#define canSendDirective(sender) (sender.term != 0 && !isRolledBack && directiveCount < maxDirectives)
-inline SendDirective(sender) {
+inline SendDirective() {
   directiveCount++;
-  sender.sequence++;
-  copyStamp(directive, sender);
-  directive.log = leader.log;
-  printf("STEP SendDirective term=%d sequence=%d actions=%d\n",
-      directive.term, directive.sequence, actionCountOf(directive))
+  leader.sequence++;
+  copyStamp(directive, leader);
+  printf("STEP SendDirective term=%d sequence=%d\n", directive.term, directive.sequence)
 }
 
-#define isReportAheadOfLog \
-  (report.term == leader.term \
-   -> (report.inheritedCount != leader.inheritedCount || report.sequence > leader.sequence \
-       || actionCountOf(report) > actionCountOf(leader)) \
-   : (report.term > leader.term || actionCountOf(report) > leader.inheritedCount))
+#define hasLostTerm \
+  (report.term > leader.term || (report.term == leader.term && report.leadership != leader.leadership))
 
-/* A deposed leader cannot commit MarkRollback, so only the present leader takes this step. */
+/* A deposed leader can neither commit nor confirm a read, so only the present leader takes this step. */
 inline ReceiveReport() {
-  printf("STEP ReceiveReport term=%d actions=%d\n", report.term, actionCountOf(report));
-  isFenceReported = lostActions != 0;
+  printf("STEP ReceiveReport term=%d\n", report.term);
   if
-  :: isReportAheadOfLog ->
+  :: !includes(leader.log, report.log) || (hasLostTerm && HAS_RACE(lost_term_is_rollback)) ->
      printf("NOTE MarkRollback commits\n");
-     check(NoFalseRollback, lostActions != 0);
-     markGoal(RollbackIsMarked, (fence.log & lostActions) != 0);
+     check(NoFalseRollback, (report.log & lostDecisions) != 0);
+     markGoal(RollbackIsMarked, true);
      isRolledBack = true
-  :: else
+  :: else ->
+     if
+     :: hasLostTerm -> hasPassedTerm = true; BeginTerm(report.term + 1)
+     :: else
+     fi
   fi
 }
 
@@ -128,22 +124,20 @@ inline ReceiveReport() {
   (directive.term > fence.term || (directive.term == fence.term && directive.sequence > fence.sequence))
 #define continuesFenceHistory \
   (directive.term == fence.term \
-   -> (directive.inheritedCount == fence.inheritedCount || HAS_RACE(repeated_term_passes)) \
-   : (directive.inheritedCount >= actionCountOf(fence) || HAS_RACE(no_rollback_fence)))
-#define undoesLostActions ((fence.log & ~directive.log) != 0)
+   -> (directive.leadership == fence.leadership || HAS_RACE(repeated_term_passes)) \
+   : (includes(directive.log, fence.log) || HAS_RACE(no_rollback_fence)))
 
 inline ApplyDirective() {
   printf("STEP ApplyDirective term=%d sequence=%d\n", directive.term, directive.sequence);
-  check(RollbackIsFenced, !undoesLostActions || hasElectionBeforeReport || hasIdenticalTerm);
-  markGoal(ElectionHidesRollback, undoesLostActions && !hasIdenticalTerm);
-  markGoal(RepeatedTermHidesRollback, undoesLostActions && !hasElectionBeforeReport);
+  check(RollbackIsFenced, (fence.log & ~directive.log) == 0);
+  markGoal(LostTermIsPassed, hasPassedTerm && directive.leadership == leader.leadership);
   copyStamp(fence, directive)
 }
 
-/* Without a loss the counts refuse nothing, which is why shard.pml compares only the stamps. */
+/* Without a loss nothing is refused here, which is why shard.pml compares only the stamps. */
 inline RefuseDirective() {
   printf("STEP RefuseDirective term=%d sequence=%d\n", directive.term, directive.sequence);
-  check(NoFalseRollback, lostActions != 0)
+  check(NoFalseRollback, hasLostEntries)
 }
 
 inline SendReport() {
@@ -155,14 +149,13 @@ inline SendReport() {
 
 proctype Cluster() {
   do
-  :: ACTION(createdActionCount < ACTIONS, ApplyAction())
-  :: ACTION(leader.term < maxTerm, BeginTerm())
-  :: ACTION(canSendDirective(leader), SendDirective(leader))
-  :: ACTION(canSendDirective(deposedLeader), SendDirective(deposedLeader))
+  :: ACTION(decisionCount < DECISIONS, Decide())
+  :: ACTION(leader.term < maxTerm, BeginTerm(leader.term + 1))
+  :: ACTION(!isRolledBack && directiveCount < maxDirectives, SendDirective())
   :: ACTION(hasHigherStamp && continuesFenceHistory, ApplyDirective())
   :: ACTION(hasHigherStamp && !continuesFenceHistory, RefuseDirective())
   :: ACTION(fence.term != 0, SendReport())
-  :: ACTION(report.term != 0, ReceiveReport())
+  :: ACTION(report.term != 0 && !isRolledBack, ReceiveReport())
   od
 }
 
@@ -176,8 +169,8 @@ init {
   byte first, second;
   atomic {
     CONFIGURE;
-    leader.term = 1;
-    FOR_EACH(first, ACTIONS) {
+    BeginTerm(1);
+    FOR_EACH(first, DECISIONS + 1) {
       for (second : 1 .. maxTerm) { run Loss(first, second) }
     }
     run Cluster()

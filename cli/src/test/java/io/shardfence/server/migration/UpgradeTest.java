@@ -11,6 +11,7 @@ import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.NodeEntry;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +80,34 @@ class UpgradeTest {
                 assertThat(Files.readString(cluster.getNode(server).logFile()).contains("rebuilds group"))
                         .as("%s took a snapshot", server)
                         .isEqualTo(losesUnappliedFile && server.equals("server-3"));
+            }
+        } finally {
+            cluster.killNodes();
+        }
+    }
+
+    @Test
+    void aClusterOfFormat5KilledWithMovesInFlightKeepsEveryRowAndGoesOnMoving() throws IOException {
+        ClusterFile file = ReleasedCluster.extractFiles("format-5-moves.zip", directory);
+        LocalCluster cluster = LocalCluster.startCluster(directory, LocalClusterOptions.DEFAULT);
+        try (AdminClient admin = AdminClient.connect(file.path())) {
+            checkRows(file.path(), "rows.tsv");
+            assertThat(runCli("jobs", "unfinished")).doesNotContain("unfinished: committed");
+            runCli("job", "throttle", "unfinished", "--rate", "unlimited");
+            waitUntil("the reshard commits", () -> runCli("jobs", "unfinished").contains("unfinished: committed"));
+            runCli("step-down");
+            runCli("reshard", "--range", "25%..75%", "--to", "0", "--wait");
+            runCli("scrub", "start");
+            waitUntil(
+                    "the replicas are compared",
+                    () -> admin.getStatus().getScrub().getPendingShardCount() == 0);
+            runCli("node", "can-restart", "server-1", "--wait");
+            cluster.getNode("server-1").process().destroy();
+
+            checkRows(file.path(), "rows.tsv");
+            for (NodeEntry node : file.nodes()) {
+                assertThat(file.getDataDirectory(node).resolve("diverged")).doesNotExist();
+                assertThat(file.getDataDirectory(node).resolve("damaged")).doesNotExist();
             }
         } finally {
             cluster.killNodes();

@@ -71,6 +71,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                     host.env().tracer(),
                     entry.getActions(0).getInitialize());
         }
+        state.decisions.beginEntry(index, term, replica.getAppliedLeadershipId());
         for (int ordinal = 0; ordinal < entry.getActionsCount(); ordinal++) {
             ActionResult result = state.applyAction(index, term, entry, ordinal);
             if (leader != null && leader.getTerm() == term && context instanceof Proposer.Proposal proposal) {

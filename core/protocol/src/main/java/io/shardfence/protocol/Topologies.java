@@ -119,4 +119,22 @@ public final class Topologies {
                 .forEach(size -> weights.put(size.getNode(), (double) size.getByteCount() / meanBytes));
         return weights;
     }
+
+    /** Returns whether both have the same nodes, the same replicas of each shard and the same chunk count. */
+    public static boolean haveSamePlacement(Topology first, Topology second) {
+        return first.getVersion() == second.getVersion()
+                || (first.getChunkCount() == second.getChunkCount()
+                        && listNodeSets(first).equals(listNodeSets(second)));
+    }
+
+    private static List<List<Integer>> listNodeSets(Topology topology) {
+        return Stream.concat(
+                        Stream.of(topology.getNodesList().stream()
+                                .map(NodeInfo::getId)
+                                .toList()),
+                        topology.getShardsList().stream()
+                                .flatMap(shard -> Stream.of(shard.getReplicasList(), shard.getTargetReplicasList())))
+                .map(nodes -> nodes.stream().sorted().toList())
+                .toList();
+    }
 }

@@ -77,8 +77,19 @@ final class Divergence {
                     group.getTerm());
             host.hitProbe(RaftProbe.DIVERGED_LOG_REPLACED);
             rebuildFloor = floor;
+            archiveState();
             group.snapshotSender.closeAll();
             group.requestFlush();
+        }
+    }
+
+    /** The state may hold the only copy of writes that were acknowledged before the rollback. */
+    private void archiveState() {
+        if (group.applier.hasState()) {
+            host.flusher.commitBatch();
+            host.stateStore.archiveRange(
+                    RaftHost.getGroupRange(group.id),
+                    group.id + "-" + Long.toHexString(group.getAppliedLeadershipId()) + "-" + group.getAppliedIndex());
         }
     }
 

@@ -189,6 +189,14 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public void campaignAboveTerm(long term) {
+        if (!closed) {
+            enterTerm(Math.max(term, state.term + 1));
+            election.onTimeoutNow();
+        }
+    }
+
+    @Override
     public void setTargetMembers(List<Integer> voters, int preferredLeader, long version) {
         MembershipTarget newTarget = new MembershipTarget(List.copyOf(voters), preferredLeader, version);
         if (!newTarget.equals(target)) {

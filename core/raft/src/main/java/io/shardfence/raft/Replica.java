@@ -37,6 +37,9 @@ public interface Replica {
     /** Hands leadership to a live, caught-up voter. Returns false if this replica does not lead or there is none. */
     boolean stepDown();
 
+    /** Ends this replica's leadership, and seeks a new one in a term above both {@code term} and the present one. */
+    void campaignAboveTerm(long term);
+
     /**
      * Sets the voters that this replica converges to whenever it leads, one change at a time: it adds learners, promotes
      * them when they have caught up, and then removes the others. It hands leadership to {@code preferredLeader}, unless

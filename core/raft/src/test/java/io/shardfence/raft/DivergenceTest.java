@@ -31,6 +31,7 @@ class DivergenceTest {
         startNodes(5);
 
         cluster.waitForEqualStates();
+        assertThat(cluster.getNode(5).disk.getArchiveNames()).hasSize(1);
         assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
     }
 

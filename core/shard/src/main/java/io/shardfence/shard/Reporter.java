@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
@@ -89,7 +90,7 @@ final class Reporter {
                     .addAllHottestChunks(hotChunks.collectHottest(state.getSpace(), lastReportMs))
                     .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
-                builder.setConvergedTopologyVersion(targetTopologyVersion);
+                builder.setConvergedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
             }
         } else if (state.isInitialized()) {
             coordinators = List.of(state.getFence().getCoordinatorNode());
@@ -109,8 +110,8 @@ final class Reporter {
                 .setShard(state.getShard())
                 .setTerm(state.getFence().getTerm())
                 .setSequence(state.getFence().getSequence())
-                .setActionCount(state.getFence().getActionCount())
-                .setInheritedActionCount(state.getFence().getInheritedActionCount())
+                .setLeadershipId(state.getFence().getLeadershipId())
+                .setDecision(Decisions.getLatest(state.getFence()))
                 .setRaftTerm(replica.getTerm())
                 .setReportNumber(++reportNumber)
                 .setScrub(state.getScrub())

@@ -378,6 +378,7 @@ public final class ServerNode implements Endpoint {
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
+                        .setPlacementDecision(getTopology().getPlacementDecision())
                         .setDisk(describeDisk())
                         .setTransferLimit(transferControl.describeLimit())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())

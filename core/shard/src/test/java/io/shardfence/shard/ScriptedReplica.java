@@ -139,6 +139,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public void campaignAboveTerm(long minTerm) {
+        throw new UnsupportedOperationException("only the coordinator passes terms");
+    }
+
+    @Override
     public long getAppliedLeadershipId() {
         return getTerm() << Integer.SIZE;
     }

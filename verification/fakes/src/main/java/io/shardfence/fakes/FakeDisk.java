@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class FakeDisk {
     private final SpaceLedger space;
     private final List<KeyRange> corruptRanges = new ArrayList<>();
     private final Map<String, List<Row>> savedRows = new TreeMap<>();
+    private final Set<String> archiveNames = new TreeSet<>();
     private final Map<ByteString, Checkpoint> checkpoints = new LinkedHashMap<>();
     private Consumer<DiskProbe> probeListener = probe -> {};
     private LogImage durableLog = new LogImage();
@@ -146,6 +149,11 @@ public final class FakeDisk {
     /** Damages the contents for good. The next read crashes the process, and opening a store throws. */
     public void corrupt() {
         corrupt = true;
+    }
+
+    /** Returns the names that {@link FakeStateStore#archiveRange} was given. */
+    public Set<String> getArchiveNames() {
+        return archiveNames;
     }
 
     /** Returns the finished files of {@link FakeSavedRows} by name. An operator may delete them. */

@@ -178,6 +178,14 @@ public final class FakeStateStore implements StateStore {
     }
 
     @Override
+    public void archiveRange(KeyRange range, String name) {
+        if (uncommittedByteCount > 0) {
+            throw new IllegalStateException("an archive follows " + uncommittedByteCount + " uncommitted bytes");
+        }
+        disk.getArchiveNames().add(name);
+    }
+
+    @Override
     public Map<ByteString, StoreSnapshot> recoverCheckpoints() {
         Map<ByteString, StoreSnapshot> snapshots = new LinkedHashMap<>();
         disk.getCheckpoints()

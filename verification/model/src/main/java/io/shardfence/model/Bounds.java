@@ -59,6 +59,7 @@ enum Bounds {
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
+    RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 1; campaigners = 5"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),
@@ -77,6 +78,8 @@ enum Bounds {
     DEEP_TOKEN_AND_REVOCATION(
             RECOVERY_WITH_FOUR_NODES, "revokesVoter = true; shutsDownCleanly = true; maxTerm = 2; maxCampaigns = 1"),
     DEEP_LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 1; maxIndex = 3; maxCrashes = 0"),
+    DEEP_RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 0"),
+    DEEP_TWO_LATE_VOLUMES(Specification.BRANCHES_WITH_FIVE_NODES, "earlyNodes = 7; campaigners = 9; maxRestarts = 0"),
     DEEP_SPLITS(Specification.SPLIT, "maxMoves = 3"),
     DEEP_FILES(TABLES, "missedFileCount = 1; crashCount = 1"),
     DEEP_STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 5"),

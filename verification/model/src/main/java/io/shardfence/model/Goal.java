@@ -32,9 +32,9 @@ enum Goal {
     SHARD_SKIPS_SPLIT(Bounds.TWO_SPLITS, "ShardSkipsSplit"),
     SNAPSHOT_PRECEDES_SPLIT(Bounds.TWO_SPLITS, "SnapshotPrecedesSplit"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
-    // These two show that RollbackIsFenced needs each of its exceptions.
-    ELECTION_HIDES_ROLLBACK(Bounds.LOST_ENTRIES, "ElectionHidesRollback"),
-    REPEATED_TERM_HIDES_ROLLBACK(Bounds.LOST_ENTRIES, "RepeatedTermHidesRollback");
+    LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
+    LATE_REPLICA_IS_REBUILT(Bounds.RESTORED_VOLUMES, "LateReplicaIsRebuilt"),
+    LATE_REPLICA_WINS(Bounds.RESTORED_VOLUMES, "LateReplicaWins");
 
     private final Bounds bounds;
     private final String promelaName;

@@ -97,9 +97,16 @@ public enum Race implements KnownRace {
     NO_ROLLBACK_FENCE(
             Bounds.LOST_ENTRIES, "RollbackIsFenced", "Shards accept a higher term that began with a shorter log."),
     REPEATED_TERM_PASSES(Bounds.LOST_ENTRIES, "RollbackIsFenced", "Shards identify a term by its number alone."),
-    VOLATILE_ROLLBACK(Bounds.LOST_ENTRIES, "RollbackIsFenced", "A detected rollback lives in the leader's memory."),
-    DEPOSED_LEADER_LISTS(
-            Bounds.INTACT_LOG, "NoFalseRollback", "A deposed leader lists what it applied in a later term."),
+    DECISIONS_ARE_COUNTED(
+            Bounds.LOST_ENTRIES, "RollbackIsFenced", "Shards compare counts of the coordinator's entries."),
+    LOST_TERM_IS_ROLLBACK(Bounds.LOST_ENTRIES, "NoFalseRollback", "A lost election counts as a lost decision."),
+    TERM_IDENTIFIES_ENTRY(
+            Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
+    LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),
+    UNCONFIRMED_BRANCH_SERVES(
+            Bounds.RESTORED_VOLUMES,
+            "ServedEntrySurvives",
+            "A leader serves before a quorum knows that its branch is committed."),
 
     PAUSE_PROVES_CUT(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A cut is confirmed without a check for later writes."),
     EARLY_CONFIRMATION(Bounds.BACKUP_CUT, "BackupIsOneInstant", "A shard confirms its cut before all have cut."),

@@ -27,6 +27,7 @@ final class Workspace implements AutoCloseable {
             "restore.pml",
             "split.pml",
             "rollback.pml",
+            "branches.pml",
             "shard.pml",
             "state.pml",
             "trace.pml");

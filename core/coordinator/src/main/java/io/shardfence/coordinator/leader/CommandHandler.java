@@ -192,7 +192,10 @@ final class CommandHandler {
         boolean waits = switch (command.getKindCase()) {
             case STOP -> command.getStop().getWaitCleanup() && reply.getSafeToSnapshot();
             case ABORT -> command.getAbort().getWaitCleanup();
-            case RECORD_BACKUP -> command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN;
+            // After a rollback no list is sent. The shards keep their row version, which only enlarges the next backup.
+            case RECORD_BACKUP ->
+                command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN
+                        && !context.state().isRolledBack();
             case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE -> true;
             default -> false;
         };

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -111,7 +112,11 @@ final class DirectiveSender {
             context.laggingShards().remove(shard);
         }
         if (channel.acknowledgedSequence < channel.sequence) {
-            if (hasNewLeader) {
+            if (!Decisions.includes(channel.message.getDirective().getDecisionsList(), report.getDecision())
+                    && context.state().decisions.contains(report.getDecision())) {
+                // The shard has missed so many leaderships that the list did not show its decision.
+                markChanged(shard);
+            } else if (hasNewLeader) {
                 channel.resendCount = 0;
                 sendList(shard, channel);
             }
@@ -144,10 +149,6 @@ final class DirectiveSender {
         Int2LongLinkedOpenHashMap sequences = new Int2LongLinkedOpenHashMap();
         unacknowledgedShards.forEach(shard -> sequences.put(shard, getChannel(shard).sequence));
         return sequences;
-    }
-
-    long getSequence(int shard) {
-        return getChannel(shard).sequence;
     }
 
     long getAcknowledgedSequence(int shard) {

@@ -19,8 +19,10 @@ final class Directives {
                 .setShard(shard)
                 .setTerm(context.term())
                 .setSequence(sequence)
-                .setActionCount(context.state().getActionCount())
-                .setInheritedActionCount(context.inheritedActionCount())
+                .setLeadershipId(context.leadershipId())
+                .addAllDecisions(context.state()
+                        .decisions
+                        .listDecisions(context.reports().getReport(shard).getDecision()))
                 .setCoordinatorNode(context.env().nodeId())
                 .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
                 .setScrubRequestCount(context.state().getScrubRequestCount())

@@ -70,7 +70,7 @@ public final class Leader implements StateListener {
         moves = new MoveTracker(
                 context, directives, loads, cutover, jobs, balancerMeter, rateRecorder, opener.getRecipientHealth());
         stalls = new StallMonitor(context, proposer, moves, cutover);
-        rollbackDetector = new RollbackDetector(context, proposer, directives);
+        rollbackDetector = new RollbackDetector(context, proposer);
         ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);
         balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);
         operationRates = new OperationRates(context);
@@ -176,6 +176,9 @@ public final class Leader implements StateListener {
             return;
         }
         rollbackDetector.onReport(report);
+        if (context.repeatsTerm(report)) {
+            return;
+        }
         directives.onReport(report, !hadLeader || report.getRaftTerm() != previous.getRaftTerm());
         int freeSlotCount = opener.getFreeSlotCount();
         moves.onReport(report);
@@ -185,6 +188,7 @@ public final class Leader implements StateListener {
     }
 
     public void onHeartbeat(int node, ServerHeartbeat heartbeat) {
+        rollbackDetector.onHeartbeat(node, heartbeat);
         topologyPublisher.onHeartbeat(node, heartbeat);
     }
 

@@ -9,6 +9,7 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.raft.Replica;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -21,7 +22,7 @@ public record LeaderContext(
         ClusterState state,
         Replica replica,
         long term,
-        long inheritedActionCount,
+        long leadershipId,
         ShardReports reports,
         NodeLiveness liveness,
         ClusterClock clock,
@@ -39,7 +40,7 @@ public record LeaderContext(
                 state,
                 replica,
                 replica.getTerm(),
-                state.getActionCount(),
+                replica.getAppliedLeadershipId(),
                 reports,
                 liveness,
                 new ClusterClock(env.scheduler(), rules, replica, state::getTimeUs),
@@ -58,9 +59,14 @@ public record LeaderContext(
         env.tracer().hitProbe(probe);
     }
 
+    /** Returns whether the shard's fence is of another leader of this term, whose entries a rollback has lost. */
+    boolean repeatsTerm(ShardReport report) {
+        return report.getTerm() == term && report.getLeadershipId() != leadershipId;
+    }
+
     /** Returns whether the shard has a leader, applies its lists, and has reported its size since it accepted this term. */
     boolean isResponsive(int shard) {
-        return reports.getReport(shard).getTerm() == term
+        return reports.getReport(shard).getLeadershipId() == leadershipId
                 && reports.getLeaderNode(shard) != 0
                 && reports.hasChunkSizes(shard)
                 && !laggingShards.contains(shard);

@@ -1,55 +1,102 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.MarkRollback;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.UpdateTopology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that the coordinator group has lost committed entries, as it can after {@code recover --trust-disks}. Going on
- * from such a state would reuse copy ids and end the freezes of committed moves.
+ * Detects that the coordinator group has lost committed entries, as after a restore of volumes or {@code recover
+ * --trust-disks}. If they held a {@link Decision} on which a shard or server has acted, going on would reuse copy ids and end
+ * the freezes of committed moves, so it logs the rollback. Otherwise it only passes the lost terms and topology versions.
+ *
+ * <p>A deposed leader also sees later decisions and terms, but can neither commit a proposal nor confirm a read after that.
  */
 final class RollbackDetector {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
 
     private final LeaderContext context;
     private final Proposer proposer;
-    private final DirectiveSender directives;
-    private boolean proposed;
+    private boolean isMarking;
+    private boolean isPassingTerm;
+    private boolean isPassingVersion;
 
-    RollbackDetector(LeaderContext context, Proposer proposer, DirectiveSender directives) {
+    RollbackDetector(LeaderContext context, Proposer proposer) {
         this.context = context;
         this.proposer = proposer;
-        this.directives = directives;
     }
 
-    /** A deposed leader also sees fences of higher terms, but can commit nothing that it proposes after that. */
     void onReport(ShardReport report) {
-        if (proposed || !isAheadOfLog(report)) {
+        if (isMarking || context.state().isRolledBack()) {
             return;
         }
-        proposed = true;
-        MarkRollback.Builder mark = MarkRollback.newBuilder().setShard(report.getShard());
+        if (!context.state().decisions.contains(report.getDecision())) {
+            markRollback(MarkRollback.newBuilder().setShard(report.getShard()), report.getDecision());
+        } else if (report.getTerm() > context.term() || context.repeatsTerm(report)) {
+            passTerm(report.getTerm());
+        }
+    }
+
+    void onHeartbeat(int node, ServerHeartbeat heartbeat) {
+        if (isMarking || context.state().isRolledBack()) {
+            return;
+        }
+        Topology topology = context.state().getTopology();
+        Decision decision = heartbeat.getPlacementDecision();
+        boolean hasOtherPlacement = !decision.equals(topology.getPlacementDecision())
+                && !Topologies.listCoordinators(topology).contains(node);
+        if (hasOtherPlacement && !context.state().decisions.contains(decision)) {
+            markRollback(MarkRollback.newBuilder().setServer(node), decision);
+        } else if (heartbeat.getTopologyVersion() > topology.getVersion()
+                || (hasOtherPlacement && heartbeat.getTopologyVersion() == topology.getVersion())) {
+            passTopologyVersion(heartbeat.getTopologyVersion());
+        }
+    }
+
+    private void markRollback(MarkRollback.Builder mark, Decision lost) {
+        isMarking = true;
         proposer.submitAction(
                 CoordinatorAction.newBuilder().setMarkRollback(mark),
                 result -> LOG.error(
-                        "{}: term={} inherited_action_count={} shard={} fence_term={} fence_action_count={}",
+                        "{}: term={} {} lost_index={}",
                         ClusterState.ROLLBACK_REASON,
                         context.term(),
-                        context.inheritedActionCount(),
-                        report.getShard(),
-                        report.getTerm(),
-                        report.getActionCount()));
+                        mark.getServer() != 0 ? "server=" + mark.getServer() : "shard=" + mark.getShard(),
+                        lost.getIndex()));
     }
 
-    private boolean isAheadOfLog(ShardReport report) {
-        if (report.getTerm() == context.term()) {
-            return report.getInheritedActionCount() != context.inheritedActionCount()
-                    || report.getSequence() > directives.getSequence(report.getShard())
-                    || report.getActionCount() > context.state().getActionCount();
+    /** The shard takes only the lists of a term above its fence. */
+    private void passTerm(long term) {
+        if (isPassingTerm) {
+            return;
         }
-        return report.getTerm() > context.term() || report.getActionCount() > context.inheritedActionCount();
+        isPassingTerm = true;
+        context.replica()
+                .confirmRead(confirmed -> context.env().scheduler().schedule(0, () -> {
+                    isPassingTerm = false;
+                    if (confirmed && context.replica().getTerm() == context.term()) {
+                        LOG.info("passing a term that a rollback has lost: term={} lost_term={}", context.term(), term);
+                        context.replica().campaignAboveTerm(term);
+                    }
+                }));
+    }
+
+    /** The node takes only a topology above its own. */
+    private void passTopologyVersion(long version) {
+        if (!isPassingVersion) {
+            isPassingVersion = true;
+            UpdateTopology.Builder update = UpdateTopology.newBuilder()
+                    .setExpectedVersion(context.state().getTopology().getVersion())
+                    .setLostVersion(version);
+            proposer.submitAction(
+                    CoordinatorAction.newBuilder().setUpdateTopology(update), result -> isPassingVersion = false);
+        }
     }
 }

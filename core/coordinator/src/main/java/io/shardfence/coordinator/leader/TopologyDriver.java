@@ -86,7 +86,8 @@ final class TopologyDriver {
         }
         if (Topologies.isChangingReplicas(shard)
                 && context.reports().getConvergedVersion(id)
-                        >= context.state().membership.getPlacementVersion(id)) {
+                        >= context.state().membership.getPlacementVersion(id)
+                && shard.getTargetReplicasList().containsAll(context.reports().getConvergedVoters(id))) {
             return Optional.of(shard.toBuilder()
                     .clearRebalancing()
                     .clearChangePaused()

@@ -21,6 +21,7 @@ public final class ShardReports {
         ChunkSizes sizes = ChunkSizes.getDefaultInstance();
         boolean hasSizes;
         long convergedVersion;
+        List<Integer> convergedVoters = List.of();
         int leaderNode;
         long receivedMs;
     }
@@ -43,6 +44,7 @@ public final class ShardReports {
             entry.sizes = omitForeignIndexes(report.getChunkSizes());
             entry.hasSizes = true;
             entry.convergedVersion = report.getConvergedTopologyVersion();
+            entry.convergedVoters = report.getConvergedVotersList();
         }
         return true;
     }
@@ -81,6 +83,11 @@ public final class ShardReports {
     /** Returns the version of a topology whose target replicas the shard has reached, or 0. */
     public long getConvergedVersion(int shard) {
         return getEntry(shard).convergedVersion;
+    }
+
+    /** Returns the replicas that the shard had at {@link #getConvergedVersion}. */
+    public List<Integer> getConvergedVoters(int shard) {
+        return getEntry(shard).convergedVoters;
     }
 
     public ChunkSizes getChunkSizes(int shard) {

@@ -3,6 +3,7 @@ package io.shardfence.coordinator.state;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.ActionEffects;
@@ -53,6 +54,7 @@ public final class ClusterState implements CoordinatorView {
     public final PlacementRules placementRules;
     public final OwnershipHistory history;
     public final Timeline timeline;
+    public final DecisionHistory decisions;
     final MoveActions moves;
     final JobActions jobActions;
     private final StateContext context;
@@ -60,7 +62,6 @@ public final class ClusterState implements CoordinatorView {
     private Settings settings;
     private final Map<CopyBottleneck, CopyRate> copyRates = new EnumMap<>(CopyBottleneck.class);
     private boolean initialized;
-    private long actionCount;
     private boolean rolledBack;
     private long scrubRequestCount;
 
@@ -69,7 +70,7 @@ public final class ClusterState implements CoordinatorView {
         context.timeUs = checkpoint.getTimeUs();
         context.termStartTimeUs = checkpoint.getTermStartTimeUs();
         initialized = checkpoint.getTimeUs() != 0;
-        actionCount = checkpoint.getActionCount();
+        decisions = new DecisionHistory(context.store, checkpoint);
         rolledBack = checkpoint.getRolledBack();
         scrubRequestCount = checkpoint.getScrubRequestCount();
         clusterId = checkpoint.getClusterId();
@@ -82,7 +83,7 @@ public final class ClusterState implements CoordinatorView {
         checkpoint.getCopyRatesList().forEach(rate -> copyRates.put(rate.getBottleneck(), rate));
         membership = new Membership(checkpoint);
         map = new ChunkMap(context.store, checkpoint.getTopology(), checkpoint.getMapVersion());
-        copies = new CopyTable(context, checkpoint);
+        copies = new CopyTable(context, decisions, checkpoint);
         jobs = new JobTable(context, checkpoint);
         placementRules = new PlacementRules(map.getSpace(), checkpoint);
         history = new OwnershipHistory(context.store, checkpoint.getTopology());
@@ -136,7 +137,6 @@ public final class ClusterState implements CoordinatorView {
                 .setTimeUs(context.timeUs)
                 .setTermStartTimeUs(context.termStartTimeUs)
                 .setMapVersion(map.getVersion())
-                .setActionCount(actionCount)
                 .setRolledBack(rolledBack)
                 .addAllCopyRates(copyRates.values())
                 .setScrubRequestCount(scrubRequestCount)
@@ -145,6 +145,7 @@ public final class ClusterState implements CoordinatorView {
                 .setSettings(settings)
                 .addAllRules(placementRules.describeRules())
                 .addAllTimeline(timeline.getEvents());
+        decisions.saveCheckpoint(checkpoint);
         membership.saveCheckpoint(checkpoint);
         copies.saveCheckpoint(checkpoint);
         moves.saveCheckpoint(checkpoint);
@@ -169,8 +170,17 @@ public final class ClusterState implements CoordinatorView {
         context.clockOffsetUs = entry.getClockOffsetUs();
         context.timeUs = context.rules.getNextClusterTimeUs(context.timeUs, entry.getWallTimeUs());
         context.effects = context.tracer == Tracer.NONE ? null : ActionEffects.newBuilder();
-        actionCount++;
+        boolean wasHeld = holds.isHeld();
+        long restoreVersion = restores.getRecord().getVersion();
+        Topology topology = getTopology();
         ActionResult result = rolledBack && changesPlacement(action) ? ActionResult.of(false) : dispatchAction(action);
+        if (!Topologies.haveSamePlacement(topology, getTopology())) {
+            membership.setPlacementDecision(decisions.recordDecision());
+        } else if (decisions.isEmpty()
+                || holds.isHeld() != wasHeld
+                || restores.getRecord().getVersion() != restoreVersion) {
+            decisions.recordDecision();
+        }
         context.traceEffect(effects -> {
             effects.setTimeUs(context.timeUs).setMapVersion(map.getVersion());
             context.tracer.onCoordinatorAction(
@@ -271,10 +281,6 @@ public final class ClusterState implements CoordinatorView {
 
     private static boolean changesPlacement(CoordinatorAction action) {
         return action.hasCommitMove() || action.hasCommitJob() || action.hasUpdateTopology();
-    }
-
-    public long getActionCount() {
-        return actionCount;
     }
 
     /** Returns whether this state is known to be older than what shards have acted on. That is permanent. */

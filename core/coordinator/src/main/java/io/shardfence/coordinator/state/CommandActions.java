@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class CommandActions {
     private static final Outcome DRAINING = Outcomes.createRetryable("waiting for shards to apply committed moves");
     private static final Set<Command.KindCase> KINDS_AFTER_ROLLBACK = EnumSet.of(
-            Command.KindCase.STOP, Command.KindCase.START, Command.KindCase.STEP_DOWN, Command.KindCase.TRUST_DISKS);
+            Command.KindCase.STOP,
+            Command.KindCase.START,
+            Command.KindCase.STEP_DOWN,
+            Command.KindCase.TRUST_DISKS,
+            Command.KindCase.RECORD_BACKUP);
 
     private final ClusterState state;
     private final StateContext context;

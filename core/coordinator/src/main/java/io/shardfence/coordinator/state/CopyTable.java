@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The copies and their indexes. Every change of a copy passes through {@link #update}, which keeps those exact. */
 public final class CopyTable {
     private final StateContext context;
+    private final DecisionHistory decisions;
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Copy> openMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Copy> committedMoves = new Long2ObjectLinkedOpenHashMap<>();
@@ -32,7 +33,8 @@ public final class CopyTable {
     private int balancerCopyCount;
     private long lastCopyId;
 
-    CopyTable(StateContext context, CoordinatorCheckpoint checkpoint) {
+    CopyTable(StateContext context, DecisionHistory decisions, CoordinatorCheckpoint checkpoint) {
+        this.decisions = decisions;
         this.context = context;
         lastCopyId = checkpoint.getLastCopyId();
         checkpoint.getCopiesList().forEach(record -> add(Copy.fromRecord(record)));
@@ -141,6 +143,8 @@ public final class CopyTable {
     }
 
     void update(Copy copy, Runnable change) {
+        // Every change of a copy opens, advances or ends its move.
+        decisions.recordDecision();
         unindexMove(copy);
         change.run();
         indexMove(copy);
@@ -148,6 +152,9 @@ public final class CopyTable {
     }
 
     void remove(Copy copy) {
+        if (copy.moveId != 0) {
+            decisions.recordDecision();
+        }
         unindexMove(copy);
         copies.remove(copy.getId());
         balancerCopyCount -= copy.getJob().isEmpty() ? 1 : 0;

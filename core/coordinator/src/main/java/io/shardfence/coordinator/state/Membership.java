@@ -7,6 +7,7 @@ import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
@@ -124,7 +125,7 @@ public final class Membership {
             }
             next.setShards(shard.getId(), shard);
         }
-        publishTopology(next);
+        publishTopology(next, update.getLostVersion());
         return true;
     }
 
@@ -182,8 +183,18 @@ public final class Membership {
                 .orElseThrow();
     }
 
+    /** Completes the version that the present action has published. */
+    void setPlacementDecision(Decision decision) {
+        topology = topology.toBuilder().setPlacementDecision(decision).build();
+    }
+
     void publishTopology(Topology.Builder next) {
-        topology = next.setVersion(topology.getVersion() + 1).build();
+        publishTopology(next, 0);
+    }
+
+    private void publishTopology(Topology.Builder next, long lostVersion) {
+        topology = next.setVersion(Math.max(topology.getVersion(), lostVersion) + 1)
+                .build();
         indexTopology();
     }
 

@@ -21,11 +21,10 @@ class DirectiveSenderTest {
     private final StateScript script = new StateScript(4);
     private final List<Directive> sentDirectives = new ArrayList<>();
 
-    /** The model's race deposed-leader-lists: such a list would make the next leader log a rollback. */
+    /** Such a list would carry a later term's state under the earlier term's fence. */
     @Test
     void deposedLeaderListsNothingThatItAppliedInALaterTerm() {
         DirectiveSender sender = createSender();
-        long actionCount = script.state.getActionCount();
         sender.markChanged(0);
         scheduler.runFor(10);
 
@@ -33,7 +32,7 @@ class DirectiveSenderTest {
         sender.markChanged(0);
         scheduler.runFor(10);
 
-        assertThat(sentDirectives).extracting(Directive::getActionCount).containsOnly(actionCount);
+        assertThat(sentDirectives).extracting(Directive::getSequence).containsOnly(1L);
     }
 
     private DirectiveSender createSender() {
@@ -42,7 +41,7 @@ class DirectiveSenderTest {
         network.addFilter((sender, receiver, lane, message) -> sentDirectives.add(message.getDirective()));
         Replica replica = (Replica) Proxy.newProxyInstance(
                 Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (proxy, method, arguments) -> {
-                    assertThat(method.getName()).isEqualTo("getTerm");
+                    assertThat(method.getName()).isIn("getTerm", "getAppliedLeadershipId");
                     return script.term;
                 });
         return new DirectiveSender(new LeaderContext(

@@ -7,11 +7,17 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RecordBackupCommand;
+import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.StartCommand;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +47,114 @@ class RollbackDetectorTest {
                 "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)));
         assertThat(cluster.runCommand(addition).getOutcome().getReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
         cluster.runSuccessfully(Commands.createStop("backup"));
+    }
+
+    /** Volume snapshots under a hold, with the coordinators' first. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 6})
+    void lostElectionsAndCommandsUnderAHoldDoNotStopMoves(int lostTermCount) {
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        changeLeaders(lostTermCount);
+        cluster.runSuccessfully(Commands.createStop("backup", "backup"));
+        cluster.runSuccessfully(
+                Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(7)));
+        cluster.scheduler.runFor(1_000);
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+        cluster.releaseInitialHold();
+
+        cluster.waitUntilBalanced();
+        assertThat(cluster.getChunkCounts()).containsExactly(4, 4);
+    }
+
+    @Test
+    void lostTopologyVersionsArePassed() {
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.runSuccessfully(Commands.createMaintenance("begin", "node-4", 60_000));
+        cluster.scheduler.runFor(1_000);
+        long lostVersion = cluster.getView().getTopology().getVersion();
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getView().getTopology().getVersion()).isEqualTo(lostVersion + 1);
+        assertThat(cluster.getStatus().getIdleReason()).isNotEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void lostPlacementIsARollback() {
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER))));
+        cluster.scheduler.runFor(1_000);
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void lostStopThatShardsHaveSeenIsARollback() {
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.runSuccessfully(Commands.createStop("audit"));
+        changeLeaders(1);
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void electionsAndDecisionsBeforeTheFirstReportDoNotHideARollback() {
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        Directive fence = cluster.shards.getList(0);
+        cluster.shards.silentShards.addAll(List.of(0, 1));
+
+        cluster.restartCoordinators(oldDisks);
+        toggleHoldInNewTerms(30);
+        cluster.shards.silentShards.clear();
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.shards.getList(0)).isEqualTo(fence);
+        assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+        cluster.runSuccessfully(Command.newBuilder()
+                .setId("begin")
+                .setRecordBackup(
+                        RecordBackupCommand.newBuilder().setBackup("backup").setEvent(BackupEvent.BACKUP_EVENT_BEGIN))
+                .build());
+    }
+
+    @Test
+    void shardThatMissedManyLeadershipsTakesListsAgain() {
+        cluster.shards.silentShards.add(0);
+        toggleHoldInNewTerms(6);
+        cluster.restartCoordinators(cluster.copyDisks());
+        cluster.scheduler.runFor(5_000);
+
+        cluster.shards.silentShards.clear();
+        cluster.runSuccessfully(
+                Commands.createStart("release", StartCommand.newBuilder().setAll(true)));
+
+        cluster.waitUntilBalanced();
+        assertThat(cluster.getChunkCounts()).containsExactly(4, 4);
+    }
+
+    /** Makes a decision in each of {@code termCount} terms, and leaves the cluster held. */
+    private void toggleHoldInNewTerms(int termCount) {
+        cluster.waitUntil(() -> cluster.findLeader() != 0);
+        for (int term = 0; term < termCount; term++) {
+            cluster.runSuccessfully(Commands.createStart(
+                    "start-" + term, StartCommand.newBuilder().setAll(true)));
+            cluster.runSuccessfully(Commands.createStop("stop-" + term));
+            changeLeaders(1);
+        }
     }
 
     private void changeLeaders(int termCount) {

@@ -23,6 +23,12 @@ public interface StateStore extends KeyValueStore {
      */
     StoreSnapshot openCheckpoint(KeyRange range, ByteString label);
 
+    /**
+     * Keeps the present rows of {@code range} for the operator, who alone deletes them, unless {@code name} is taken. It must
+     * directly follow a {@link #commit}, and takes effect before any later batch.
+     */
+    void archiveRange(KeyRange range, String name);
+
     /** Returns the checkpoints of earlier processes by their labels. It is called once, and the caller closes them. */
     Map<ByteString, StoreSnapshot> recoverCheckpoints();
 

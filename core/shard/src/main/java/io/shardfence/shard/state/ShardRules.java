@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.CopyState;
@@ -9,14 +10,16 @@ import io.shardfence.protocol.wire.Directive;
 public class ShardRules {
     public static final ShardRules DEFAULT = new ShardRules();
 
-    /** The term fence: a directive applies only if its (term, sequence) is above that of the last one applied,
-     * and its term began with all the coordinator state from which that one was derived. Only a
-     * coordinator that has lost entries breaks the second condition, or begins one term twice. */
+    /**
+     * The term fence: a directive applies only if its (term, sequence) is above that of the last one applied, and it includes
+     * the decisions from which that one was derived. Only a coordinator that has lost entries lacks one, or begins a term twice.
+     */
     public boolean isAboveFence(Directive directive, Directive fence) {
         return directive.getTerm() != fence.getTerm()
-                ? directive.getTerm() > fence.getTerm() && directive.getInheritedActionCount() >= fence.getActionCount()
+                ? directive.getTerm() > fence.getTerm()
+                        && Decisions.includes(directive.getDecisionsList(), Decisions.getLatest(fence))
                 : directive.getSequence() > fence.getSequence()
-                        && directive.getInheritedActionCount() == fence.getInheritedActionCount();
+                        && directive.getLeadershipId() == fence.getLeadershipId();
     }
 
     /** Returns whether a freeze blocks a write when its entry is applied, although it was admitted before the freeze. */

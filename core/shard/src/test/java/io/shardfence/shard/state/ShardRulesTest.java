@@ -2,40 +2,62 @@ package io.shardfence.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.Directive;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShardRulesTest {
-    @Test
-    void fenceRefusesALaterTermThatBeganWithoutTheFencesActions() {
-        Directive fence = Directive.newBuilder()
-                .setTerm(2)
-                .setSequence(9)
-                .setActionCount(50)
-                .build();
-        Directive.Builder later =
-                Directive.newBuilder().setTerm(3).setSequence(1).setActionCount(60);
+    private final Directive fence = Directive.newBuilder()
+            .setTerm(2)
+            .setLeadershipId(20)
+            .setSequence(9)
+            .addDecisions(createDecision(20, 50))
+            .addDecisions(createDecision(10, 30))
+            .build();
 
-        assertThat(ShardRules.DEFAULT.isAboveFence(
-                        later.setInheritedActionCount(49).build(), fence))
+    @Test
+    void fenceRefusesALaterTermThatLacksTheFencesDecision() {
+        assertThat(acceptsLaterTerm(createDecision(30, 60), createDecision(20, 49)))
                 .isFalse();
-        assertThat(ShardRules.DEFAULT.isAboveFence(
-                        later.setInheritedActionCount(50).build(), fence))
+        assertThat(acceptsLaterTerm(createDecision(21, 60), createDecision(10, 30)))
+                .isFalse();
+        assertThat(acceptsLaterTerm()).isFalse();
+        assertThat(acceptsLaterTerm(createDecision(30, 60), createDecision(20, 50)))
                 .isTrue();
     }
 
     @Test
     void fenceRefusesASecondBeginningOfItsTerm() {
-        Directive fence = Directive.newBuilder()
-                .setTerm(2)
-                .setSequence(1)
-                .setInheritedActionCount(50)
-                .build();
-        Directive.Builder next = fence.toBuilder().setSequence(2);
+        Directive.Builder next = fence.toBuilder().setSequence(10);
 
         assertThat(ShardRules.DEFAULT.isAboveFence(next.build(), fence)).isTrue();
-        assertThat(ShardRules.DEFAULT.isAboveFence(
-                        next.setInheritedActionCount(10).build(), fence))
+        assertThat(ShardRules.DEFAULT.isAboveFence(next.setLeadershipId(21).build(), fence))
                 .isFalse();
+    }
+
+    @Test
+    void fenceOfDataDirectory5AcceptsALaterTerm() {
+        assertThat(ShardRules.DEFAULT.isAboveFence(
+                        fence, Directive.newBuilder().setTerm(1).setSequence(70).build()))
+                .isTrue();
+    }
+
+    private boolean acceptsLaterTerm(Decision... decisions) {
+        return ShardRules.DEFAULT.isAboveFence(
+                Directive.newBuilder()
+                        .setTerm(3)
+                        .setLeadershipId(30)
+                        .setSequence(1)
+                        .addAllDecisions(List.of(decisions))
+                        .build(),
+                fence);
+    }
+
+    private static Decision createDecision(long leadershipId, long index) {
+        return Decision.newBuilder()
+                .setLeadershipId(leadershipId)
+                .setIndex(index)
+                .build();
     }
 }

@@ -73,6 +73,25 @@ final class Checkpoints {
         });
     }
 
+    /** As {@link #createCheckpoint}, but beside the store, where nothing deletes it. */
+    void createArchive(KeyRange range, String name) {
+        Path archives = context.database().directory.resolveSibling("diverged");
+        Path directory = archives.resolve(name);
+        if (Files.exists(directory)) {
+            return;
+        }
+        runOrLog("create", directory, () -> {
+            DurableFiles.createDirectories(archives);
+            try (Checkpoint checkpoint = Checkpoint.create(context.database().rocks)) {
+                checkpoint.createCheckpoint(directory.toString());
+            }
+            LOG.warn("the discarded rows stay in {} until an operator deletes it", directory);
+            context.threads()
+                    .checkpointer
+                    .submit(() -> runOrLog("complete", directory, () -> unlinkUnneededTables(directory, range)));
+        });
+    }
+
     /** Any thread may call it. It passes through the writer thread, so that it follows the creation. */
     void scheduleDeletion(Path directory) {
         context.threads().writer.submit(() -> context.threads().checkpointer.submit(() -> deleteCheckpoint(directory)));

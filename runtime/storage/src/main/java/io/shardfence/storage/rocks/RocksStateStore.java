@@ -199,6 +199,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     @Override
+    public void archiveRange(KeyRange range, String name) {
+        threads.writer.submit(() -> {
+            flusher.flushAndWait();
+            checkpoints.createArchive(range, name);
+        });
+    }
+
+    @Override
     public Map<ByteString, StoreSnapshot> recoverCheckpoints() {
         return checkpoints.recoverCheckpoints();
     }

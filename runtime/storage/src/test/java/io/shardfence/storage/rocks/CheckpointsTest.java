@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 
 class CheckpointsTest {
     private static final int ROW_COUNT = 3_000;
@@ -82,6 +83,28 @@ class CheckpointsTest {
         }
         snapshot.close();
         driver.pollUntil(() -> listFiles(".*").isEmpty());
+    }
+
+    @Test
+    void archiveKeepsItsRowsAfterTheirDeletionAndARestart() throws Exception {
+        byte[] key = StoreDriver.createRange(1, ROW_COUNT - 1, ROW_COUNT).start();
+        byte[] value = {1, 2, 3};
+        driver.store.put(key, value);
+        driver.store.commit();
+
+        driver.store.archiveRange(RANGE, "name");
+        driver.deleteRange(RANGE);
+        driver.flush();
+        restartStore();
+
+        assertThat(driver.store.get(key)).isNull();
+        try (RocksDB archive =
+                RocksDB.openReadOnly(directory.resolve("diverged/name").toString())) {
+            assertThat(archive.get(key)).isEqualTo(value);
+            assertThat(archive.get(StoreDriver.createRange(1, DELETED_ROW_COUNT, ROW_COUNT)
+                            .start()))
+                    .isNotNull();
+        }
     }
 
     @Test

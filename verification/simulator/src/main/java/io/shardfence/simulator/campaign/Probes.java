@@ -37,6 +37,8 @@ final class Probes {
                         ResendingClient.Probe.values(),
                         MembershipInvariant.Probe.values())
                 .flatMap(Arrays::stream)
+                // It needs a restore of volumes, and fails any seed of a campaign.
+                .filter(probe -> probe != RaftProbe.DIVERGED_LOG_REPLACED)
                 .map(Probes::getName)
                 .toList();
     }

@@ -42,6 +42,7 @@ public final class SimulatedCluster {
     private ClusterSpec clusterFile;
     private Topology topology;
     private int lastClientAddress;
+    private boolean allowsRollback;
 
     /** Creates the nodes without starting them. */
     public SimulatedCluster(long seed, ClusterShape shape, RuleSet rules) {
@@ -64,6 +65,11 @@ public final class SimulatedCluster {
     /** {@code tracer} gets every call of every node and client, so it sees each entry once for each replica. */
     public void addTracer(Tracer tracer) {
         tracers.add(tracer);
+    }
+
+    /** Ends the checks of replicas and the calls of observers, which assume that each group has one history. The topology is then that of the leader. */
+    public void allowRollback() {
+        allowsRollback = true;
     }
 
     /** Adds a node that the coordinator has accepted to the cluster file, without starting it. */
@@ -183,11 +189,16 @@ public final class SimulatedCluster {
             public void onCoordinatorAction(
                     long index, int ordinal, long term, CoordinatorAction action, boolean accepted) {
                 CoordinatorView view = node.getCoordinator().getView();
-                if (view != null && view.getTopology().getVersion() > topology.getVersion()) {
+                if (view != null
+                        && (allowsRollback
+                                ? node.getCoordinator().isLeader()
+                                : view.getTopology().getVersion() > topology.getVersion())) {
                     topology = view.getTopology();
                 }
                 tracers.forEach(tracer -> tracer.onCoordinatorAction(index, ordinal, term, action, accepted));
-                monitor.onCoordinatorAction(node, index, ordinal, term, action, accepted);
+                if (!allowsRollback) {
+                    monitor.onCoordinatorAction(node, index, ordinal, term, action, accepted);
+                }
             }
 
             @Override
@@ -198,13 +209,15 @@ public final class SimulatedCluster {
             @Override
             public void onShardEntry(int shard, long index, ShardEntry entry, boolean accepted) {
                 tracers.forEach(tracer -> tracer.onShardEntry(shard, index, entry, accepted));
-                monitor.onShardEntry(node, shard, index, entry, accepted);
+                if (!allowsRollback) {
+                    monitor.onShardEntry(node, shard, index, entry, accepted);
+                }
             }
         };
     }
 
     private boolean observeMessage(int sender, int unusedReceiver, Lane unusedLane, Envelope message) {
-        if (message.hasRaft() && message.getRaft().getMessagesCount() > 0) {
+        if (!allowsRollback && message.hasRaft() && message.getRaft().getMessagesCount() > 0) {
             monitor.onRaftBatch(getNode(sender), message.getRaft());
         }
         return true;

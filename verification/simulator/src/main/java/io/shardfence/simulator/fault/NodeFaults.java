@@ -32,7 +32,7 @@ public final class NodeFaults {
         return node.getDisk().stall(durationMs);
     }
 
-    static Runnable shutDown(SimulatedNode node, long exitDelayMs) {
+    public static Runnable shutDown(SimulatedNode node, long exitDelayMs) {
         FakeProcess process = node.getProcess();
         if (node.isRunning()) {
             process.defer(node.getRaftHost()::handOverAll);

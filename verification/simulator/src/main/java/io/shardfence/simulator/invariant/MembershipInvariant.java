@@ -47,7 +47,7 @@ public final class MembershipInvariant implements FakeNetwork.MessageFilter {
     private void checkAppend(int leader, int shard, RaftMessage message) {
         for (ByteString payload : message.getAppend().getPayloadsList()) {
             if (payload.byteAt(0) == MEMBERSHIP_ENTRY_TYPE
-                    && message.getAppend().getEntryTerm() == message.getTerm()) {
+                    && message.getAppend().getEntryTerm() == message.getAppend().getLeadershipId()) {
                 checkMembership(leader, shard, Protos.parse(RaftMembership.parser(), payload.substring(1)));
             }
         }

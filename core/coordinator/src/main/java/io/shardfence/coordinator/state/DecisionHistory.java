@@ -1,0 +1,75 @@
+package io.shardfence.coordinator.state;
+
+import io.shardfence.protocol.Decisions;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.Decision;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The last {@link Decision} of every leadership. Decisions are the changes of a move, of the placement and of a restore,
+ * and the beginning and end of being held. None occurs during volume snapshots. See journal/rollback-guard.md.
+ */
+public final class DecisionHistory {
+    /** Every leader sends every shard a list, so a shard rarely lags by more leaderships. */
+    private static final int RECENT_COUNT = 3;
+
+    private final KeyValueStore store;
+    private final List<Decision> recent;
+    private Decision entry = Decision.getDefaultInstance();
+
+    DecisionHistory(KeyValueStore store, CoordinatorCheckpoint checkpoint) {
+        this.store = store;
+        recent = new ArrayList<>(checkpoint.getRecentDecisionsList());
+    }
+
+    /** Names the entry that is applied next. */
+    public void beginEntry(long index, long term, long leadershipId) {
+        // Entries of data directory 5 have no id, and replicas replay different numbers of them.
+        entry = leadershipId == term
+                ? Decision.getDefaultInstance()
+                : Decision.newBuilder()
+                        .setLeadershipId(leadershipId)
+                        .setIndex(index)
+                        .build();
+    }
+
+    /** Returns the newest decisions, and an older one if that is needed to show that they include {@code reported}. */
+    public List<Decision> listDecisions(Decision reported) {
+        List<Decision> decisions = new ArrayList<>(recent);
+        if (!Decisions.includes(recent, reported)) {
+            byte[] stored = store.get(StoreKeys.DECISION.createKey(reported.getLeadershipId()));
+            if (stored != null) {
+                decisions.add(Protos.parse(Decision.parser(), stored));
+            }
+        }
+        return decisions;
+    }
+
+    public boolean contains(Decision decision) {
+        return Decisions.includes(listDecisions(decision), decision);
+    }
+
+    boolean isEmpty() {
+        return recent.isEmpty();
+    }
+
+    /** Marks the entry that is being applied as a decision, and returns it. */
+    Decision recordDecision() {
+        if (!Decisions.includes(recent, entry)) {
+            recent.removeIf(earlier -> earlier.getLeadershipId() == entry.getLeadershipId());
+            recent.add(0, entry);
+            if (recent.size() > RECENT_COUNT) {
+                Decision oldest = recent.remove(RECENT_COUNT);
+                store.put(StoreKeys.DECISION.createKey(oldest.getLeadershipId()), oldest.toByteArray());
+            }
+        }
+        return entry;
+    }
+
+    void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
+        checkpoint.addAllRecentDecisions(recent);
+    }
+}

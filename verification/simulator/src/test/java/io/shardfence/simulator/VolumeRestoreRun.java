@@ -1,0 +1,262 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.client.DataResult;
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BackupEvent;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.JobQuery;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RecordBackupCommand;
+import io.shardfence.protocol.wire.StartCommand;
+import io.shardfence.protocol.wire.StatusQuery;
+import io.shardfence.protocol.wire.StepDownRequest;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.Draws;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedClient;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/**
+ * One seed of the manual's volume snapshots: under a hold every disk is copied at another moment, all are put back, and the
+ * nodes start in any order. Each key has one writer of ascending numbers, so a read below the key's floor shows a lost write.
+ */
+final class VolumeRestoreRun {
+    private static final int KEY_COUNT = 48;
+    private static final long TIMEOUT_MS = Simulation.PROGRESS_TIMEOUT_MS;
+
+    private final Random random;
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final FakeScheduler scheduler;
+    private long[] floors = new long[KEY_COUNT];
+    private final boolean[] busyKeys = new boolean[KEY_COUNT];
+    private SimulatedClient client;
+    private long lastValue;
+    private int lastCommandNumber;
+
+    VolumeRestoreRun(long seed) {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        simulation = new Simulation(seed, ClusterShape.drawShape(random, 32), RuleSet.PRODUCTION, KEY_COUNT);
+        cluster = simulation.getCluster();
+        scheduler = cluster.getScheduler();
+        client = cluster.startClient();
+    }
+
+    /** Returns the counts of the probes. */
+    Map<Enum<?>, Long> run() {
+        simulation.startCluster();
+        scheduler.repeat(random.nextInt(10, 60), this::startOperation);
+        runCommand(Commands.createStart("release", StartCommand.newBuilder().setAll(true)));
+        scheduler.runFor(random.nextInt(3_000));
+        runCommand(Commands.createReshard("before", "0%..50%", 1));
+        scheduler.runFor(random.nextInt(30));
+        runCommand(Commands.createStop("snapshots", "snapshots", true));
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+        cluster.allowRollback();
+        Topology topology = cluster.getTopology();
+
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getMembers());
+        Collections.shuffle(nodes, random);
+        long[] promisedFloors = floors.clone();
+        Map<SimulatedNode, FakeDisk> disks = new LinkedHashMap<>();
+        for (SimulatedNode node : nodes) {
+            disks.put(node, takeSnapshot(node));
+            injectFaults(nodes, random.nextInt(3));
+        }
+
+        client.process().crash();
+        disks.forEach(SimulatedNode::replaceDisk);
+        scheduler.runFor(10_000);
+        floors = promisedFloors;
+        Arrays.fill(busyKeys, false);
+        client = cluster.startClient();
+        List<AdminReply> stopReplies = new ArrayList<>();
+        client.client()
+                .sendAdminRequest(
+                        AdminRequest.newBuilder()
+                                .setCommand(Commands.createStop("audit", "audit"))
+                                .build(),
+                        TIMEOUT_MS,
+                        stopReplies::add);
+        if (random.nextInt(4) == 0) {
+            Collections.shuffle(nodes, random);
+        }
+        for (int count = 1; count <= nodes.size(); count++) {
+            nodes.get(count - 1).start();
+            scheduler.runFor(Draws.drawLogUniform(random, 100, 5_000));
+            injectFaults(nodes.subList(0, count), random.nextInt(2));
+        }
+        simulation.waitUntil("the stop returns", () -> !stopReplies.isEmpty());
+        assertThat(stopReplies.get(0).getCommand().getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "every node has recovered", () -> nodes.stream().allMatch(node -> node.isRecovered(topology)));
+        checkRestoredCluster();
+        return cluster.getProbeCounts();
+    }
+
+    /** A server that is shut down for its snapshot leaves a token in it, with which a bare quorum resumes. */
+    private FakeDisk takeSnapshot(SimulatedNode node) {
+        simulation.waitUntil(
+                node + " is not being rebuilt",
+                () -> node.getRaftHost().describeRebuilds().isEmpty());
+        if (node.isCoordinator() || random.nextBoolean()) {
+            return node.getDisk().copy();
+        }
+        Runnable restart = NodeFaults.shutDown(node, 200);
+        scheduler.runFor(200);
+        FakeDisk disk = node.getDisk().copy();
+        restart.run();
+        return disk;
+    }
+
+    private void injectFaults(List<SimulatedNode> nodes, int faultCount) {
+        for (int count = 0; count < faultCount; count++) {
+            SimulatedNode node = Draws.pickOne(random, nodes);
+            String id = "command-" + ++lastCommandNumber;
+            switch (random.nextInt(6)) {
+                case 0, 1 -> sendRequest(AdminRequest.newBuilder().setStepDown(StepDownRequest.getDefaultInstance()));
+                case 2 ->
+                    sendRequest(AdminRequest.newBuilder()
+                            .setCommand(Commands.createMaintenance(
+                                    id, node.getInfo().getName(), 1_000)));
+                case 3 ->
+                    sendRequest(AdminRequest.newBuilder()
+                            .setCommand(Command.newBuilder()
+                                    .setId(id)
+                                    .setRecordBackup(RecordBackupCommand.newBuilder()
+                                            .setBackup(id)
+                                            .setEvent(BackupEvent.BACKUP_EVENT_BEGIN))));
+                default -> {
+                    Runnable restart = NodeFaults.crashNode(node);
+                    scheduler.runFor(random.nextInt(3_000));
+                    restart.run();
+                }
+            }
+            scheduler.runFor(random.nextInt(1_500));
+        }
+    }
+
+    private void checkRestoredCluster() {
+        for (SimulatedNode node : cluster.getMembers()) {
+            // The preferred leaders and step-downs may never choose the replica that started late.
+            for (SimulatedNode leader : cluster.getMembers()) {
+                leader.getProcess()
+                        .defer(() -> leader.getRaftHost()
+                                .getGroups()
+                                .forEach(group -> leader.getRaftHost().transferLeadership(group, node.getId())));
+            }
+            scheduler.runFor(1_000);
+            checkAllKeys();
+            assertThat(runRequest(AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()))
+                            .getStatus()
+                            .getHoldsList())
+                    .extracting(Hold::getStopId)
+                    .contains("snapshots", "audit");
+        }
+        runCommand(Commands.createStartByStopId("end-snapshots", "snapshots"));
+        runCommand(Commands.createStartByStopId("end-audit", "audit"));
+        waitForCommit("before");
+        runCommand(Commands.createReshard("after", "0%..100%", 0));
+        waitForCommit("after");
+        checkAllKeys();
+    }
+
+    private void waitForCommit(String job) {
+        simulation.waitWhile(() -> Optional.of(runRequest(AdminRequest.newBuilder()
+                                .setJob(JobQuery.newBuilder().setJob(job)))
+                        .getJob())
+                .filter(current -> current.getState() != JobState.JOB_STATE_COMMITTED)
+                .map(Object::toString));
+    }
+
+    private void checkAllKeys() {
+        for (int key = 0; key < KEY_COUNT; key++) {
+            int readKey = key;
+            long floor = floors[key];
+            DataResult result = simulation.awaitResult(callback -> client.client()
+                    .execute(
+                            OperationKind.OPERATION_KIND_GET,
+                            encodeKey(readKey),
+                            ByteString.EMPTY,
+                            TIMEOUT_MS,
+                            callback));
+            checkRead(key, floor, result);
+        }
+    }
+
+    private void startOperation() {
+        int key = random.nextInt(KEY_COUNT);
+        if (busyKeys[key] || client.process().isCrashed()) {
+            return;
+        }
+        busyKeys[key] = true;
+        long value = random.nextBoolean() ? ++lastValue : 0;
+        client.client()
+                .execute(
+                        value == 0 ? OperationKind.OPERATION_KIND_GET : OperationKind.OPERATION_KIND_SET,
+                        encodeKey(key),
+                        value == 0 ? ByteString.EMPTY : ByteString.copyFromUtf8(Long.toString(value)),
+                        TIMEOUT_MS,
+                        result -> {
+                            busyKeys[key] = false;
+                            if (value == 0) {
+                                floors[key] = checkRead(key, floors[key], result);
+                            } else if (result.status() == DataResult.Status.OK) {
+                                floors[key] = value;
+                            }
+                        });
+    }
+
+    private static long checkRead(int key, long floor, DataResult result) {
+        assertThat(result.status()).as(result.reason()).isIn(DataResult.Status.OK, DataResult.Status.NO_MATCH);
+        long value = result.status() == DataResult.Status.OK
+                ? Long.parseLong(result.value().toStringUtf8())
+                : 0;
+        assertThat(value).as("the value of key %d", key).isGreaterThanOrEqualTo(floor);
+        return value;
+    }
+
+    private void runCommand(Command command) {
+        assertThat(runRequest(AdminRequest.newBuilder().setCommand(command))
+                        .getCommand()
+                        .getOutcome())
+                .as(command.getId())
+                .matches(outcome -> outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK);
+    }
+
+    private AdminReply runRequest(AdminRequest.Builder request) {
+        return simulation.awaitResult(
+                callback -> client.client().sendAdminRequest(request.build(), TIMEOUT_MS, callback));
+    }
+
+    private void sendRequest(AdminRequest.Builder request) {
+        client.client().sendAdminRequest(request.build(), 2_000, reply -> {});
+    }
+
+    private static ByteString encodeKey(int key) {
+        return ByteString.copyFromUtf8("key-" + key);
+    }
+}
