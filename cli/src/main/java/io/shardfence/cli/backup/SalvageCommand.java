@@ -1,26 +1,35 @@
 package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.salvage.OwnedRanges;
 import io.shardfence.api.salvage.Salvage;
 import io.shardfence.api.salvage.Salvage.ReplicaReader;
+import io.shardfence.api.salvage.SalvageSources;
 import io.shardfence.cli.support.ClusterCommand;
+import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.DurableFiles;
+import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PositionRange;
-import io.shardfence.protocol.wire.SalvagePage;
-import io.shardfence.protocol.wire.SalvageRows;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +42,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "salvage",
         description =
-                "Save every row that some replica of a damaged shard can still read. Exit 3 if any range is lost.")
+                "Save every row that some replica of a shard can still read, under the hold `salvage`, which stays. Exit 3 if an acknowledged write may be missing.")
 public final class SalvageCommand extends ClusterCommand {
+    private static final String HOLD_NAME = "salvage";
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+
     @Option(names = "--shard", required = true, paramLabel = "N", description = "The shard.")
     private int shard;
 
@@ -47,84 +60,121 @@ public final class SalvageCommand extends ClusterCommand {
 
     private final List<String> warnings = new ArrayList<>();
 
-    private record Source(ReplicaReader reader, long appliedIndex) {}
-
     @Override
-    protected int runCommand(AdminClient admin) throws IOException {
-        Topology topology = admin.getTopology();
+    protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        Topology topology = admin.getCurrentTopology();
         if (shard < 0 || shard >= topology.getShardsCount()) {
             throw new IllegalArgumentException(
                     "there is no shard " + shard + "; the shard count is " + topology.getShardsCount());
         } else if (Files.exists(output)) {
             throw new IllegalArgumentException("--output " + output + " exists");
         }
+        StatusReply status = placeHold(admin);
         Salvage salvage;
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            salvage = writeFile(listReplicas(client, topology));
+            SalvageSources sources = probeReplicas(client, topology);
+            salvage = writeFile(sources, listRanges(admin, status, sources), () -> requireSameMap(admin, status));
         } catch (CompletionException e) {
             throw new IOException("a replica stopped answering, so nothing was saved: " + e.getMessage(), e);
         }
         Map<String, Object> tree = new LinkedHashMap<>();
         tree.put("path", output.toString());
         tree.put("shard", shard);
+        tree.put("map_version", status.getMapVersion());
         tree.put("row_count", salvage.getRowCount());
         tree.put("lost_ranges", formatRanges(salvage.getLostRanges()));
         tree.put("older_ranges", formatRanges(salvage.getOlderRanges()));
         tree.put("warnings", warnings);
-        printResult(tree, () -> describeResult(salvage));
-        return salvage.getLostRanges().isEmpty() ? ExitCodes.OK : ExitCodes.REFUSED;
+        printResult(tree, () -> describeResult(salvage, status.getMapVersion()));
+        boolean isComplete =
+                salvage.getLostRanges().isEmpty() && salvage.getOlderRanges().isEmpty() && warnings.isEmpty();
+        return isComplete ? ExitCodes.OK : ExitCodes.REFUSED;
     }
 
-    private List<ReplicaReader> listReplicas(ShardfenceClient client, Topology topology) throws IOException {
-        List<Source> sources = new ArrayList<>();
+    /**
+     * Returns a status under the hold, which outlives this process so that all shards' files follow one map. No move commits
+     * once it is placed, so its drain, which an unavailable shard blocks, need not end.
+     */
+    private StatusReply placeHold(AdminClient admin) {
+        String stopId = CommandIds.generateId(HOLD_NAME);
+        StopCommand stop = StopCommand.newBuilder()
+                .setHold(HOLD_NAME)
+                .setReason("shardfence salvage")
+                .build();
+        printNotice("a hold keeps chunks from moving; after the last shard, release it with: "
+                + formatCommand("start --hold " + HOLD_NAME));
+        long startNs = System.nanoTime();
+        StatusReply status = admin.getStatus();
+        while (status.getHoldsList().stream().noneMatch(hold -> hold.getName().equals(HOLD_NAME))) {
+            if (System.nanoTime() - startNs > getTimeout().toNanos()) {
+                throw Failures.createRetryable("stop " + stopId + " was not recorded within --timeout");
+            }
+            Duration timeout = DRAIN_TIMEOUT.plusMillis(status.getSettings().getStopGraceMs());
+            Outcome outcome = admin.withTimeout(timeout).stop(stopId, stop).getOutcome();
+            if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                Failures.requireOk(outcome);
+            }
+            status = admin.getStatus();
+        }
+        return status;
+    }
+
+    private static void requireSameMap(AdminClient admin, StatusReply status) {
+        if (admin.getBriefStatus().getMapVersion() != status.getMapVersion()) {
+            throw Failures.createRejected("the hold " + HOLD_NAME
+                    + " was released and chunks have moved, so nothing was saved; salvage every shard again");
+        }
+    }
+
+    private SalvageSources probeReplicas(ShardfenceClient client, Topology topology)
+            throws IOException, InterruptedException {
+        ShardInfo info = topology.getShards(shard);
+        Map<String, ReplicaReader> readers = new LinkedHashMap<>();
         for (NodeInfo node : topology.getNodesList()) {
-            if (!topology.getShards(shard).getReplicasList().contains(node.getId())) {
-                continue;
-            }
-            ReplicaReader reader = request ->
-                    client.salvageRows(topology, shard, node.getId(), request).join();
-            try {
-                SalvagePage page =
-                        reader.readPage(SalvageRows.getDefaultInstance()).getSalvage();
-                sources.add(new Source(reader, page.getAppliedIndex()));
-                if (page.getReplayingLog()) {
-                    warnings.add(node.getName()
-                            + " has not applied its log since its start, so the last writes may be missing");
-                }
-            } catch (CompletionException e) {
-                warnings.add("the replica on " + node.getName() + " does not answer, and may have later or more rows");
+            if (info.getReplicasList().contains(node.getId())) {
+                readers.put(node.getName(), request -> client.salvageRows(topology, shard, node.getId(), request));
             }
         }
-        if (sources.isEmpty()) {
-            throw new IOException("no replica of shard " + shard + " answers; start its servers");
-        }
-        return sources.stream()
-                .sorted(Comparator.comparingLong(Source::appliedIndex).reversed())
-                .map(Source::reader)
-                .toList();
+        SalvageSources sources = new SalvageSources(readers, info.getTargetReplicasCount());
+        sources.probeReplicas(Collections.min(List.of(CATCH_UP_TIMEOUT, getTimeout())));
+        warnings.addAll(sources.listWarnings());
+        return sources;
     }
 
-    private Salvage writeFile(List<ReplicaReader> replicas) throws IOException {
+    private List<PositionRange> listRanges(AdminClient admin, StatusReply status, SalvageSources sources) {
+        if (!status.getIdleReason().equals(ClusterState.ROLLBACK_REASON)) {
+            return OwnedRanges.readFromMap(admin, shard);
+        }
+        warnings.add(
+                "the coordinator has lost committed entries, so the file has the chunks that the shard itself claims;"
+                        + " a chunk that was moving may be in two shards' files, or in none");
+        return OwnedRanges.readFromReplica(sources.listReaders().get(0));
+    }
+
+    /** The file gets its name only if {@code finalCheck} throws nothing. */
+    private Salvage writeFile(SalvageSources sources, List<PositionRange> ranges, Runnable finalCheck)
+            throws IOException {
         Path directory = Objects.requireNonNull(output.toAbsolutePath().getParent());
         Path temporaryPath = Files.createTempFile(directory, output.getFileName() + ".", ".partial");
         temporaryPath.toFile().deleteOnExit();
         Salvage salvage;
         try (RowLineWriter writer = new RowLineWriter(Files.newOutputStream(temporaryPath))) {
-            salvage = new Salvage(replicas, writer);
-            salvage.writeRows();
+            salvage = new Salvage(sources, writer);
+            salvage.writeRows(ranges);
         }
         try (FileChannel channel = FileChannel.open(temporaryPath)) {
             channel.force(true);
         }
+        finalCheck.run();
         Files.move(temporaryPath, output);
         DurableFiles.syncDirectory(directory);
         return salvage;
     }
 
-    private String describeResult(Salvage salvage) {
+    private String describeResult(Salvage salvage, long mapVersion) {
         StringJoiner text = new StringJoiner("\n")
                 .add("wrote " + Text.escapeUnprintable(output.toString()) + ": shard " + shard + ", "
-                        + salvage.getRowCount() + " rows");
+                        + salvage.getRowCount() + " rows, map version " + mapVersion);
         formatRanges(salvage.getLostRanges())
                 .forEach(range -> text.add("lost: no replica can read the positions " + range));
         formatRanges(salvage.getOlderRanges())
@@ -134,9 +184,11 @@ public final class SalvageCommand extends ClusterCommand {
         return text.toString();
     }
 
+    /** Uses the syntax of {@code export --range}, which excludes the end. */
     private static List<String> formatRanges(List<PositionRange> ranges) {
         return ranges.stream()
-                .map(range -> Positions.formatHex(range.getStart()) + ".." + Positions.formatHex(range.getEnd()))
+                .map(range -> Positions.formatHex(range.getStart()) + ".."
+                        + (range.getEnd() == -1 ? "100%" : Positions.formatHex(range.getEnd() + 1)))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.shardfence.cli.data;
 
+import static io.shardfence.cli.data.TestRows.readRowFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +9,6 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.ClusterFile;
-import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ShardSummary;
@@ -21,10 +21,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,6 +113,10 @@ class DamagedFileTest {
 
     @Test
     void salvageSavesTheUnionOfThreeDamagedReplicasAndNamesWhatAllHaveLost() throws IOException {
+        // The backup precedes the table files, whose blocks it would leave in a cache.
+        TestRows.writeRows(cluster, TestRows.createIncompressibleRows(ROW_COUNT));
+        String repository = cluster.getDirectory().resolve("repository").toString();
+        cluster.runJson(0, "backup", "--repository", repository);
         Map<String, String> rows = writeRowsToTableFiles();
         List<String> servers = cluster.getAdmin().getShards().getShards(1).getReplicasList();
         for (int index = 0; index < servers.size(); index++) {
@@ -138,6 +142,20 @@ class DamagedFileTest {
         JsonNode lostRanges = cluster.runJson(3, "salvage", "--shard", "1", "--output", partialFile.toString())
                 .get("lost_ranges");
         assertThat(lostRanges).hasSize(1);
+        Path lostFile = cluster.getDirectory().resolve("lost.jsonl");
+        cluster.runJson(
+                0,
+                "export",
+                "--repository",
+                repository,
+                "--range",
+                lostRanges.get(0).asText(),
+                "--output",
+                lostFile.toString());
+        Map<String, String> recoveredRows = new HashMap<>(readRowFile(lostFile));
+        recoveredRows.putAll(readRowFile(partialFile));
+        assertThat(recoveredRows.size()).isEqualTo(rows.size());
+        assertThat(recoveredRows).isEqualTo(rows);
         String[] bounds = lostRanges.get(0).asText().split("\\.\\.", -1);
         rows.keySet().removeIf(key -> {
             String position = Positions.formatHex(Positions.hashKey(key.getBytes(ISO_8859_1)));
@@ -193,13 +211,6 @@ class DamagedFileTest {
         TestCluster.waitUntil(
                 "every replica is usable",
                 () -> cluster.getAdmin().checkHealth().getOk());
-    }
-
-    private static Map<String, String> readRowFile(Path path) throws IOException {
-        return Files.readAllLines(path).stream()
-                .map(line -> Json.parseObject(line.getBytes(ISO_8859_1)))
-                .collect(Collectors.toMap(
-                        row -> String.valueOf(row.get("key")), row -> String.valueOf(row.get("value"))));
     }
 
     private Map<String, String> writeRowsToTableFiles() {

@@ -6,7 +6,11 @@ import com.google.protobuf.ByteString;
 import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.wire.RowCursor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -15,6 +19,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Writes and reads a whole cluster through the Java client. */
 final class TestRows {
@@ -61,6 +66,13 @@ final class TestRows {
             }
         }
         return rows;
+    }
+
+    static Map<String, String> readRowFile(Path path) throws IOException {
+        return Files.readAllLines(path).stream()
+                .map(line -> Json.parseObject(line.getBytes(UTF_8)))
+                .collect(Collectors.toMap(
+                        row -> String.valueOf(row.get("key")), row -> String.valueOf(row.get("value"))));
     }
 
     static Map<String, String> createIncompressibleRows(int rowCount) {

@@ -292,6 +292,13 @@ public final class AdminClient implements AutoCloseable {
                 .getTopology();
     }
 
+    /** Returns the leader's topology, linearizably. */
+    public Topology getCurrentTopology() {
+        return runQuery(AdminRequest.newBuilder()
+                        .setTopology(TopologyQuery.newBuilder().setLinearizable(true)))
+                .getTopology();
+    }
+
     /** Returns what the shard itself says it owns: each chunk, or with {@code merge} each run of adjacent chunks. */
     public ShardChunksReply getShardChunks(int shard, boolean merge) {
         Map<String, ?> fields = Map.of("shard", shard, "merge", merge, AdminRoute.TIMEOUT_FIELD, 0);

@@ -12,14 +12,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of a shard's newest replica, and takes those of its damaged blocks from the other replicas. */
+/** Writes the rows of a shard's newest replica, and takes those that it lacks or cannot read from the other replicas. */
 public final class Salvage {
     /** About one block, so that few rows come from an older replica. */
     private static final int FALLBACK_PAGE_BYTES = 16 << 10;
 
     private final List<ReplicaReader> replicas;
+    private final long requiredIndex;
     private final RowLineWriter writer;
     private final List<PositionRange> lostRanges = new ArrayList<>();
     private final List<PositionRange> olderRanges = new ArrayList<>();
@@ -27,26 +29,26 @@ public final class Salvage {
 
     /** Reads from one replica. */
     public interface ReplicaReader {
-        ShardQueryReply readPage(SalvageRows request);
+        CompletableFuture<ShardQueryReply> readPage(SalvageRows request);
     }
 
-    /** {@code replicas} has at least one element, and descends by applied index. */
-    public Salvage(List<ReplicaReader> replicas, RowLineWriter writer) {
-        this.replicas = replicas;
+    /** {@code sources} has probed its replicas. */
+    public Salvage(SalvageSources sources, RowLineWriter writer) {
+        replicas = sources.listReaders();
+        requiredIndex = sources.getRequiredIndex();
         this.writer = writer;
     }
 
-    public void writeRows() throws IOException {
-        RowCursor cursor = RowCursor.getDefaultInstance();
-        while (cursor != null) {
-            ShardQueryReply page = readPage(replicas.get(0), cursor, Integer.MAX_VALUE);
-            SalvagePage extent = page.getSalvage();
-            if (!extent.hasFirstPosition()) {
-                return;
-            } else if (isBelow(cursor.getPosition(), extent.getFirstPosition())) {
-                cursor = createCursor(extent.getFirstPosition());
+    /** Each position of {@code ranges}, which ascend and include their ends, is either read or reported as lost. */
+    public void writeRows(List<PositionRange> ranges) throws IOException {
+        for (PositionRange range : ranges) {
+            RowCursor cursor = createCursor(range.getStart());
+            while (cursor != null && !isBelow(range.getEnd(), cursor.getPosition())) {
+                ShardQueryReply page = readPage(replicas.get(0), cursor, Integer.MAX_VALUE);
+                cursor = isIntact(page, cursor)
+                        ? writePage(page, cursor, range.getEnd())
+                        : passDamage(cursor, range.getEnd());
             }
-            cursor = extent.getDamaged() ? passDamage(cursor, extent) : writePage(page, extent.getLastPosition());
         }
     }
 
@@ -64,20 +66,28 @@ public final class Salvage {
         return olderRanges;
     }
 
-    private @Nullable RowCursor passDamage(RowCursor cursor, SalvagePage extent) throws IOException {
+    private @Nullable RowCursor passDamage(RowCursor cursor, long rangeEnd) throws IOException {
         ShardQueryReply page = findIntactPage(cursor).orElse(null);
-        if (page == null) {
-            long lastLostPosition = findLastLostPosition(cursor.getPosition(), extent.getLastPosition());
-            addRange(lostRanges, cursor.getPosition(), lastLostPosition);
-            return findCursorAfter(lastLostPosition);
+        if (page != null) {
+            return writePage(page, cursor, rangeEnd);
         }
-        long lastPosition =
-                getMinimum(extent.getLastPosition(), page.getSalvage().getLastPosition());
-        if (page.getSalvage().getAppliedIndex() < extent.getAppliedIndex()) {
-            long end = page.hasNext() ? getMinimum(page.getNext().getPosition(), lastPosition) : lastPosition;
-            addRange(olderRanges, cursor.getPosition(), end);
+        long lastLostPosition = findLastLostPosition(cursor.getPosition(), findExtentBoundary(cursor, rangeEnd));
+        addRange(lostRanges, cursor.getPosition(), lastLostPosition);
+        return findCursorAfter(lastLostPosition);
+    }
+
+    /** Returns the last position, up to {@code rangeEnd}, before an extent of some replica begins or has ended. */
+    private long findExtentBoundary(RowCursor cursor, long rangeEnd) {
+        long lastPosition = rangeEnd;
+        for (ReplicaReader replica : replicas) {
+            SalvagePage extent = readPage(replica, cursor, 1).getSalvage();
+            if (extent.hasFirstPosition()) {
+                lastPosition = getMinimum(
+                        lastPosition,
+                        containsCursor(extent, cursor) ? extent.getLastPosition() : extent.getFirstPosition() - 1);
+            }
         }
-        return writePage(page, lastPosition);
+        return lastPosition;
     }
 
     /** Doubles a step until it reaches a readable position, and then halves it. */
@@ -96,18 +106,28 @@ public final class Salvage {
         return position;
     }
 
-    /** An older replica may not own the position. */
     private Optional<ShardQueryReply> findIntactPage(RowCursor cursor) {
         return replicas.stream()
                 .map(replica -> readPage(replica, cursor, FALLBACK_PAGE_BYTES))
-                .filter(page -> page.getSalvage().hasFirstPosition()
-                        && !isBelow(cursor.getPosition(), page.getSalvage().getFirstPosition())
-                        && !page.getSalvage().getDamaged())
+                .filter(page -> isIntact(page, cursor))
                 .findFirst();
     }
 
-    /** Writes the rows up to {@code lastPosition}, and returns where the next page begins, or null at the end. */
-    private @Nullable RowCursor writePage(ShardQueryReply page, long lastPosition) throws IOException {
+    private static boolean isIntact(ShardQueryReply page, RowCursor from) {
+        return containsCursor(page.getSalvage(), from) && !page.getSalvage().getDamaged();
+    }
+
+    private static boolean containsCursor(SalvagePage extent, RowCursor from) {
+        return extent.hasFirstPosition() && !isBelow(from.getPosition(), extent.getFirstPosition());
+    }
+
+    /** Writes the rows up to {@code rangeEnd}, and returns where the next page begins, or null after the last position. */
+    private @Nullable RowCursor writePage(ShardQueryReply page, RowCursor from, long rangeEnd) throws IOException {
+        long lastPosition = getMinimum(rangeEnd, page.getSalvage().getLastPosition());
+        if (page.getSalvage().getAppliedIndex() < requiredIndex) {
+            long end = page.hasNext() ? getMinimum(page.getNext().getPosition(), lastPosition) : lastPosition;
+            addRange(olderRanges, from.getPosition(), end);
+        }
         for (Row row : page.getRowsList()) {
             if (!isBelow(lastPosition, Positions.hashKey(row.getKey()))) {
                 writer.acceptRow(row.getKey(), row.getValue());
@@ -120,18 +140,22 @@ public final class Salvage {
     }
 
     private static ShardQueryReply readPage(ReplicaReader replica, RowCursor from, int maxBytes) {
-        return replica.readPage(
-                SalvageRows.newBuilder().setFrom(from).setMaxBytes(maxBytes).build());
+        return replica.readPage(SalvageRows.newBuilder()
+                        .setFrom(from)
+                        .setMaxBytes(maxBytes)
+                        .setIncludesStagedRows(true)
+                        .build())
+                .join();
     }
 
-    private static void addRange(List<PositionRange> ranges, long start, long end) {
+    static void addRange(List<PositionRange> ranges, long start, long end) {
         boolean extendsLast = !ranges.isEmpty()
                 && isBelow(start - ranges.get(ranges.size() - 1).getEnd(), 2);
         long mergedStart = extendsLast ? ranges.remove(ranges.size() - 1).getStart() : start;
         ranges.add(PositionRange.newBuilder().setStart(mergedStart).setEnd(end).build());
     }
 
-    private static @Nullable RowCursor findCursorAfter(long position) {
+    static @Nullable RowCursor findCursorAfter(long position) {
         return position == -1 ? null : createCursor(position + 1);
     }
 

@@ -280,6 +280,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getLastLogIndex() {
+        return log.getLastIndex();
+    }
+
+    @Override
     public long getAppliedIndex() {
         return applier.getAppliedIndex();
     }

@@ -97,6 +97,9 @@ public interface Replica {
 
     long getAppliedIndex();
 
+    /** Returns the index of the last entry in this replica's log, which may be uncommitted. */
+    long getLastLogIndex();
+
     /**
      * Returns the id of the leadership that wrote the entry at {@link #getAppliedIndex}. Unlike a term it is not repeated
      * after a rollback of disks, so together with the index it identifies the whole history. It grows along a log.

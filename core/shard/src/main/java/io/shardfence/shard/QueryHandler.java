@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
+import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.raft.Replica;
@@ -38,6 +39,7 @@ final class QueryHandler {
     private final StoreReads storeReads = new StoreReads();
     private int unconfirmedCount;
     private int pacedCount;
+    private long lastRowChangeIndex;
     private boolean closed;
 
     QueryHandler(ServerContext server, ShardState state, Replica replica, OpenSnapshots snapshots, BackupCuts cuts) {
@@ -46,6 +48,7 @@ final class QueryHandler {
         this.replica = replica;
         this.snapshots = snapshots;
         this.cuts = cuts;
+        lastRowChangeIndex = replica.getAppliedIndex();
     }
 
     static ShardQueryReply.Builder createReply(ResultCode code) {
@@ -84,6 +87,12 @@ final class QueryHandler {
                 }
             }
             case QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
+        }
+    }
+
+    void onEntryApplied(long index, ShardEntry entry) {
+        if (entry.hasWrites() || entry.hasCopy()) {
+            lastRowChangeIndex = index;
         }
     }
 
@@ -188,8 +197,15 @@ final class QueryHandler {
         if (closed) {
             respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
         } else {
-            new SalvageReader(server, state, replica).readPage(request, respond);
+            new SalvageReader(server, state, replica).readPage(request, reply -> respond.accept(addLogIndexes(reply)));
         }
+    }
+
+    private ShardQueryReply.Builder addLogIndexes(ShardQueryReply.Builder reply) {
+        return reply.setSalvage(reply.getSalvage().toBuilder()
+                .setLastLogIndex(replica.getLastLogIndex())
+                .setLastRowChangeIndex(
+                        Math.min(lastRowChangeIndex, reply.getSalvage().getAppliedIndex())));
     }
 
     private void scanKeys(ScanKeys request, Consumer<ShardQueryReply.Builder> respond) {

@@ -13,6 +13,8 @@ import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,8 +24,7 @@ record SalvageReader(ServerContext server, ShardState state, Replica replica) {
         SalvagePage.Builder salvage = SalvagePage.newBuilder()
                 .setAppliedIndex(replica.getAppliedIndex())
                 .setReplayingLog(replica.isReplayingLog());
-        List<Extent> extents = state.getOwnership()
-                .getOwnedExtents(state.getSpace().getChunk(request.getFrom().getPosition()), Integer.MAX_VALUE);
+        List<Extent> extents = listExtents(request);
         if (extents.isEmpty()) {
             respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));
             return;
@@ -45,6 +46,16 @@ record SalvageReader(ServerContext server, ShardState state, Replica replica) {
             salvage.setDamaged(rows.isEmpty());
             onPage.accept(new RowPage(rows, rows.isEmpty() ? null : getCursorAfter(rows.get(rows.size() - 1))));
         });
+    }
+
+    private List<Extent> listExtents(SalvageRows request) {
+        int firstChunk = state.getSpace().getChunk(request.getFrom().getPosition());
+        List<Extent> extents = new ArrayList<>(state.getOwnership().getOwnedExtents(firstChunk, Integer.MAX_VALUE));
+        if (request.getIncludesStagedRows()) {
+            extents.addAll(state.listStagedExtents(firstChunk));
+            extents.sort(Comparator.comparingInt(Extent::start));
+        }
+        return extents;
     }
 
     private static RowCursor getCursorAfter(Row row) {

@@ -137,6 +137,7 @@ final class ShardReplica implements StateMachine {
             cuts.recordWrite(index);
         }
         scrubReader.onEntryApplied(index, entry);
+        queries.onEntryApplied(index, entry);
         server.env().tracer().onShardEntry(state.getShard(), index, entry, accepted);
         listener.onEntryApplied(accepted);
         if (replica.isLeader() && entry.hasDirective()) {

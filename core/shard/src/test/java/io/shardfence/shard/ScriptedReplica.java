@@ -40,6 +40,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public long getLastLogIndex() {
+        return getAppliedIndex();
+    }
+
+    @Override
     public long getAppliedIndex() {
         return appliedIndex;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyDirective;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.DataReply;
@@ -15,6 +16,7 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
@@ -56,6 +58,37 @@ class ShardReplicaTest {
         completeRead(false);
 
         assertThat(takeQueryReply().getCode()).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
+    }
+
+    @Test
+    void salvageReadsTheStagedRowsOfAMoveWhoseCommitIsNotApplied() {
+        ScriptedServer otherServer = new ScriptedServer();
+        ScriptedReplica otherReplica = new ScriptedReplica();
+        ShardReplica recipient = new ShardReplica(otherServer.context, 1, otherServer.store, otherReplica, () -> {});
+        recipient.onDirective(createDirective(1)
+                .clearInitialChunks()
+                .addCopies(CopyDirective.newBuilder()
+                        .setCopyId(1)
+                        .setMoveId(1)
+                        .setRecipient(1)
+                        .addRanges(ChunkSpace.createRange(0, CHUNK_COUNT)))
+                .build());
+        ShardEntry.Builder entry = ShardEntry.newBuilder();
+        CopyBatch.Builder batch = entry.getCopyBuilder().setCopyId(1).getBatchBuilder();
+        batch.addRowsBuilder().setKey(ByteString.copyFromUtf8("key")).setValue(ByteString.copyFromUtf8("value"));
+        batch.getToBuilder().setScanComplete(true);
+        otherReplica.propose(entry.build().toByteString(), null);
+        otherReplica.commitProposals(recipient);
+
+        ShardQuery.Builder query = ShardQuery.newBuilder();
+        query.getSalvageRowsBuilder().setMaxBytes(1_000).setIncludesStagedRows(true);
+        recipient.onQuery(ScriptedServer.PEER, query.build());
+
+        ShardQueryReply page =
+                otherServer.takeMessage(Envelope::hasShardQueryReply).getShardQueryReply();
+        assertThat(page.getRowsList()).isEqualTo(batch.getRowsList());
+        assertThat(page.getSalvage().getLastPosition()).isEqualTo(-1);
+        assertThat(page.getSalvage().getLastRowChangeIndex()).isEqualTo(2);
     }
 
     @Test

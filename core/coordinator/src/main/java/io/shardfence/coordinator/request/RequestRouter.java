@@ -139,7 +139,8 @@ public final class RequestRouter {
         String problem = RequestValidator.findProblem(request);
         if (problem != null) {
             sendReply(origin, Lane.CONTROL, createRefusal(request, Outcomes.createInvalid(problem)));
-        } else if (request.hasRoutePage() || request.hasTopology()) {
+        } else if (request.hasRoutePage()
+                || (request.hasTopology() && !request.getTopology().getLinearizable())) {
             answerFromReplica(origin, request);
         } else if (calls.containsKey(origin)) {
             return;

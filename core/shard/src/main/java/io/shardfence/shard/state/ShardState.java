@@ -5,6 +5,7 @@ import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyGap;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyState;
@@ -249,6 +250,26 @@ public final class ShardState {
             store.scan(range.start(), range.end(), (key, value) -> ++count[0] > 0);
         }
         return count[0];
+    }
+
+    /** Returns the parts from {@code firstChunk} on of the incoming copies whose whole scan is in this store, in no order. */
+    public List<Extent> listStagedExtents(int firstChunk) {
+        List<Extent> extents = new ArrayList<>();
+        for (Copy copy : copies.getAll()) {
+            boolean isStaged =
+                    copy.state == CopyState.COPY_STATE_COPYING || copy.state == CopyState.COPY_STATE_PREPARED;
+            if (copy.outgoing || !isStaged || !copy.cursor.getScanComplete() || copies.findGap(copy.getId()) != null) {
+                continue;
+            }
+            long storageId = getStorageId(copy, copy.cursor.getUsesTables());
+            for (ChunkRange range : copy.ranges) {
+                if (range.getEnd() > firstChunk) {
+                    extents.add(
+                            new Extent(Math.max(firstChunk, range.getStart()), range.getEnd(), shard, storageId, 0));
+                }
+            }
+        }
+        return extents;
     }
 
     public RowSnapshot openSnapshot(List<Extent> extents) {

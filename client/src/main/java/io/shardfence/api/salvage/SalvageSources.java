@@ -1,0 +1,116 @@
+package io.shardfence.api.salvage;
+
+import io.shardfence.api.salvage.Salvage.ReplicaReader;
+import io.shardfence.protocol.wire.SalvagePage;
+import io.shardfence.protocol.wire.SalvageRows;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Orders the replicas of a shard, and proves, if it can, that the first has every write that was acknowledged before. */
+public final class SalvageSources {
+    private static final long PROBE_INTERVAL_MS = 20;
+
+    private final Map<String, ReplicaReader> readersByNode;
+    private final int voterCount;
+    /** The latest answer of each replica that has answered every probe. */
+    private final Map<String, SalvagePage> answersByNode = new LinkedHashMap<>();
+    /** The first end of its log that each recovered replica has reported. */
+    private final Map<String, Long> logIndexesByNode = new HashMap<>();
+
+    /** {@code readersByNode} has every node that may be a member. At least {@code voterCount} of them are voters. */
+    public SalvageSources(Map<String, ReplicaReader> readersByNode, int voterCount) {
+        this.readersByNode = readersByNode;
+        this.voterCount = voterCount;
+    }
+
+    /** Waits up to {@code catchUpTimeout} for the proof, because a live shard has always entries that are not yet applied. */
+    public void probeReplicas(Duration catchUpTimeout) throws IOException, InterruptedException {
+        sendProbes(readersByNode.keySet());
+        long startNs = System.nanoTime();
+        while (!isCurrent() && System.nanoTime() - startNs < catchUpTimeout.toNanos()) {
+            Thread.sleep(PROBE_INTERVAL_MS);
+            sendProbes(answersByNode.keySet());
+        }
+    }
+
+    /** Returns the replicas that answer, descending by applied index. */
+    public List<ReplicaReader> listReaders() {
+        return sortAnswers().stream().map(answer -> getReader(answer.getKey())).toList();
+    }
+
+    /** Returns the applied index from which on a replica's rows are as new as those of the first. */
+    public long getRequiredIndex() {
+        SalvagePage newest = sortAnswers().get(0).getValue();
+        return newest.hasLastRowChangeIndex() ? newest.getLastRowChangeIndex() : newest.getAppliedIndex();
+    }
+
+    /** Returns why the first replica may lack acknowledged writes, or nothing if it has them all. */
+    public List<String> listWarnings() {
+        List<String> warnings = new ArrayList<>();
+        for (String node : readersByNode.keySet()) {
+            SalvagePage answer = answersByNode.get(node);
+            if (answer == null) {
+                warnings.add("the replica on " + node + " does not answer, and may have later or more rows");
+            } else if (answer.getReplayingLog()) {
+                warnings.add(node + " has not applied its log since its start, so the last writes may be missing");
+            }
+        }
+        return isCurrent() ? List.of() : warnings;
+    }
+
+    /** An acknowledged write was applied by some replica, and is in the logs of a majority. Either fact can bound its index. */
+    private boolean isCurrent() {
+        if (answersByNode.size() == readersByNode.size()
+                && answersByNode.values().stream().noneMatch(SalvagePage::getReplayingLog)) {
+            return true;
+        }
+        long appliedIndex = sortAnswers().get(0).getValue().getAppliedIndex();
+        long coveredLogCount = logIndexesByNode.values().stream()
+                .filter(logIndex -> logIndex <= appliedIndex)
+                .count();
+        return readersByNode.size() - coveredLogCount <= voterCount / 2;
+    }
+
+    private void sendProbes(Collection<String> nodes) throws IOException {
+        Map<String, CompletableFuture<ShardQueryReply>> replies = new LinkedHashMap<>();
+        for (String node : nodes) {
+            replies.put(node, getReader(node).readPage(SalvageRows.getDefaultInstance()));
+        }
+        replies.forEach((node, reply) -> {
+            try {
+                SalvagePage answer = reply.join().getSalvage();
+                answersByNode.put(node, answer);
+                if (!answer.getReplayingLog() && answer.hasLastLogIndex()) {
+                    logIndexesByNode.putIfAbsent(node, answer.getLastLogIndex());
+                }
+            } catch (CompletionException e) {
+                answersByNode.remove(node);
+            }
+        });
+        if (answersByNode.isEmpty()) {
+            throw new IOException(
+                    "no replica of the shard answers; start " + String.join(", ", readersByNode.keySet()));
+        }
+    }
+
+    private List<Map.Entry<String, SalvagePage>> sortAnswers() {
+        return answersByNode.entrySet().stream()
+                .sorted(Comparator.comparingLong(answer -> -answer.getValue().getAppliedIndex()))
+                .toList();
+    }
+
+    private ReplicaReader getReader(String node) {
+        return Objects.requireNonNull(readersByNode.get(node));
+    }
+}

@@ -1,0 +1,148 @@
+package io.shardfence.api.salvage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.salvage.Salvage.ReplicaReader;
+import io.shardfence.httpapi.RowLineWriter;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.PositionRange;
+import io.shardfence.protocol.wire.SalvagePage;
+import io.shardfence.protocol.wire.ShardQueryReply;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SalvageTest {
+    private static final PositionRange LOWER_HALF = createRange(0, Long.MAX_VALUE);
+    private static final PositionRange UPPER_HALF = createRange(Long.MIN_VALUE, -1);
+    private static final PositionRange ALL_POSITIONS = createRange(0, -1);
+    private static final ReplicaReader DEAD_REPLICA = request -> CompletableFuture.failedFuture(new IOException());
+
+    @Test
+    void rangeThatNoReplicaHasIsLost() throws Exception {
+        for (PositionRange extent : List.of(LOWER_HALF, UPPER_HALF)) {
+            Salvage salvage = salvageRange(ALL_POSITIONS, createReplica(extent, createIndexes(9, 9)));
+
+            assertThat(salvage.getLostRanges()).containsExactly(extent.equals(LOWER_HALF) ? UPPER_HALF : LOWER_HALF);
+            assertThat(salvage.getRowCount()).isEqualTo(listKeys(extent).size());
+        }
+    }
+
+    @Test
+    void rowsThatTheMapGivesToAnotherShardAreOmitted() throws Exception {
+        Salvage salvage = salvageRange(LOWER_HALF, createReplica(ALL_POSITIONS, createIndexes(9, 9)));
+
+        assertThat(salvage.getRowCount()).isEqualTo(listKeys(LOWER_HALF).size());
+        assertThat(salvage.getLostRanges()).isEmpty();
+    }
+
+    @Test
+    void rowsOfAnotherReplicaAreOlderOnlyIfItLacksARowChange() throws Exception {
+        ReplicaReader newest = createReplica(LOWER_HALF, createIndexes(9, 9).setLastRowChangeIndex(7));
+
+        assertThat(salvageRange(ALL_POSITIONS, createReplica(ALL_POSITIONS, createIndexes(6, 9)), newest)
+                        .getOlderRanges())
+                .containsExactly(UPPER_HALF);
+        assertThat(salvageRange(ALL_POSITIONS, createReplica(ALL_POSITIONS, createIndexes(7, 9)), newest)
+                        .getOlderRanges())
+                .isEmpty();
+    }
+
+    @Test
+    void replicaListsItsOwnRanges() {
+        assertThat(OwnedRanges.readFromReplica(createReplica(LOWER_HALF, createIndexes(9, 9))))
+                .containsExactly(LOWER_HALF);
+    }
+
+    @Test
+    void majorityProvesRowsCurrentOnlyWithRecoveredAndAppliedLogs() throws Exception {
+        ReplicaReader current = createReplica(ALL_POSITIONS, createIndexes(9, 9));
+        ReplicaReader unapplied = createReplica(ALL_POSITIONS, createIndexes(9, 10));
+        ReplicaReader restarted =
+                createReplica(ALL_POSITIONS, createIndexes(9, 9).setReplayingLog(true));
+
+        assertThat(probeReplicas(current, current, DEAD_REPLICA).listWarnings()).isEmpty();
+        assertThat(probeReplicas(unapplied, unapplied, unapplied).listWarnings())
+                .isEmpty();
+        assertThat(probeReplicas(current, unapplied, DEAD_REPLICA).listWarnings())
+                .hasSize(1);
+        assertThat(probeReplicas(current, restarted, DEAD_REPLICA).listWarnings())
+                .hasSize(2);
+        assertThat(probeReplicas(current, DEAD_REPLICA, DEAD_REPLICA).listWarnings())
+                .hasSize(2);
+        assertThat(probeReplicas(current, current, DEAD_REPLICA, DEAD_REPLICA).listWarnings())
+                .as("during a change of replicas")
+                .hasSize(2);
+    }
+
+    @Test
+    void shardWhoseLogKeepsGrowingIsProvedCurrent() throws Exception {
+        AtomicLong appliedIndex = new AtomicLong();
+        ReplicaReader busy = request -> {
+            long index = appliedIndex.incrementAndGet();
+            return createReplica(ALL_POSITIONS, createIndexes(index, index + 3)).readPage(request);
+        };
+        SalvageSources sources = new SalvageSources(Map.of("a", busy, "b", busy, "c", DEAD_REPLICA), 3);
+
+        sources.probeReplicas(Duration.ofMinutes(1));
+
+        assertThat(sources.listWarnings()).isEmpty();
+    }
+
+    private static Salvage salvageRange(PositionRange range, ReplicaReader... replicas) throws Exception {
+        try (RowLineWriter writer = new RowLineWriter(OutputStream.nullOutputStream())) {
+            Salvage salvage = new Salvage(probeReplicas(replicas), writer);
+            salvage.writeRows(List.of(range));
+            return salvage;
+        }
+    }
+
+    private static SalvageSources probeReplicas(ReplicaReader... replicas) throws Exception {
+        Map<String, ReplicaReader> readers = new LinkedHashMap<>();
+        for (ReplicaReader replica : replicas) {
+            readers.put("server-" + readers.size(), replica);
+        }
+        SalvageSources sources = new SalvageSources(readers, 3);
+        sources.probeReplicas(Duration.ZERO);
+        return sources;
+    }
+
+    private static ReplicaReader createReplica(PositionRange extent, SalvagePage.Builder indexes) {
+        return request -> {
+            ShardQueryReply.Builder reply = ShardQueryReply.newBuilder().setSalvage(indexes);
+            long from = request.getFrom().getPosition();
+            if (Long.compareUnsigned(from, extent.getEnd()) <= 0) {
+                long start = Long.compareUnsigned(from, extent.getStart()) < 0 ? extent.getStart() : from;
+                reply.getSalvageBuilder().setFirstPosition(start).setLastPosition(extent.getEnd());
+                listKeys(createRange(start, extent.getEnd()))
+                        .forEach(key -> reply.addRowsBuilder().setKey(key));
+            }
+            return CompletableFuture.completedFuture(reply.build());
+        };
+    }
+
+    private static List<ByteString> listKeys(PositionRange range) {
+        return IntStream.range(0, 101)
+                .mapToObj(index -> ByteString.copyFromUtf8("key" + index))
+                .filter(key -> Long.compareUnsigned(
+                                Positions.hashKey(key) - range.getStart(), range.getEnd() - range.getStart())
+                        <= 0)
+                .toList();
+    }
+
+    private static SalvagePage.Builder createIndexes(long appliedIndex, long lastLogIndex) {
+        return SalvagePage.newBuilder().setAppliedIndex(appliedIndex).setLastLogIndex(lastLogIndex);
+    }
+
+    private static PositionRange createRange(long start, long end) {
+        return PositionRange.newBuilder().setStart(start).setEnd(end).build();
+    }
+}
