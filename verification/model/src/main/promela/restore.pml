@@ -20,7 +20,7 @@ mtype = {
   ResumedRestoreFinishes /* reachability goal */
 };
 mtype = {
-  load_before_fence,     /* a restore loads before every shard has its token */
+  load_before_fence,     /* a restore checks and loads before every shard has its token */
   former_restorer_loads, /* a shard that serves users also serves a restore */
   unversioned_begin,     /* a delayed begin fences a cluster that serves again */
   resume_skips_check     /* a resumed restore loads although no run has found the cluster empty */
@@ -30,7 +30,7 @@ mtype = { idle, hasRead, hasBegun, checking, loading, ended };
 byte version;
 bool isUnfinished, isFinished;
 bool isLoadingStage;
-byte tokens[2 * RESTORERS + 2]; /* by version */
+byte tokens[3 * RESTORERS + 2]; /* by version */
 byte shardVersions[SHARDS];
 bool hasRow[SHARDS], hasUserRow[SHARDS];
 
@@ -72,7 +72,7 @@ inline ApplyDirective(shard, listedVersion) {
   shardVersions[shard] = listedVersion
 }
 
-#define canCheck(shard) (me.step == checking && tokenOf(shard) == me.token)
+#define canCheck(shard) (me.step == checking && (tokenOf(shard) == me.token || HAS_RACE(load_before_fence)))
 #define isEmpty(shard) (!hasRow[shard] && !hasUserRow[shard])
 
 #define canLoad(shard) \

@@ -189,6 +189,14 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public void campaignAboveTerm(long term) {
+        if (!closed) {
+            enterTerm(Math.max(term, state.term + 1));
+            election.onTimeoutNow();
+        }
+    }
+
+    @Override
     public void setTargetMembers(List<Integer> voters, int preferredLeader, long version, boolean paused) {
         MembershipTarget newTarget = new MembershipTarget(List.copyOf(voters), preferredLeader, version, paused);
         if (!newTarget.equals(target)) {
@@ -278,6 +286,11 @@ final class RaftGroup implements Replica {
     @Override
     public boolean isReplayingLog() {
         return !recovery.hasAppliedRecoveredLog();
+    }
+
+    @Override
+    public long getLastLogIndex() {
+        return log.getLastIndex();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
@@ -91,7 +92,7 @@ final class Reporter {
                     .addAllHottestChunks(hotChunks.collectHottest(state.getSpace(), lastReportMs))
                     .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
-                builder.setConvergedTopologyVersion(targetTopologyVersion);
+                builder.setConvergedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
             } else if (replica.isMembershipPaused() && previousReplicas.containsAll(replica.getVoters())) {
                 builder.setPausedTopologyVersion(targetTopologyVersion);
             }
@@ -113,8 +114,8 @@ final class Reporter {
                 .setShard(state.getShard())
                 .setTerm(state.getFence().getTerm())
                 .setSequence(state.getFence().getSequence())
-                .setActionCount(state.getFence().getActionCount())
-                .setInheritedActionCount(state.getFence().getInheritedActionCount())
+                .setLeadershipId(state.getFence().getLeadershipId())
+                .setDecision(Decisions.getLatest(state.getFence()))
                 .setRaftTerm(replica.getTerm())
                 .setReportNumber(++reportNumber)
                 .setScrub(state.getScrub())

@@ -43,6 +43,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public long getLastLogIndex() {
+        return getAppliedIndex();
+    }
+
+    @Override
     public long getAppliedIndex() {
         return appliedIndex;
     }
@@ -144,6 +149,11 @@ final class ScriptedReplica implements Replica {
     @Override
     public void requestRebuild() {
         rebuildRequested = true;
+    }
+
+    @Override
+    public void campaignAboveTerm(long minTerm) {
+        throw new UnsupportedOperationException("only the coordinator passes terms");
     }
 
     @Override

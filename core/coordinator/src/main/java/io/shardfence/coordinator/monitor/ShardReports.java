@@ -22,6 +22,7 @@ public final class ShardReports {
         boolean hasSizes;
         long convergedVersion;
         long pausedVersion;
+        List<Integer> convergedVoters = List.of();
         int leaderNode;
         long receivedMs;
     }
@@ -45,6 +46,7 @@ public final class ShardReports {
             entry.hasSizes = true;
             entry.convergedVersion = report.getConvergedTopologyVersion();
             entry.pausedVersion = report.getPausedTopologyVersion();
+            entry.convergedVoters = report.getConvergedVotersList();
         }
         return true;
     }
@@ -88,6 +90,11 @@ public final class ShardReports {
     /** Returns the version of a topology whose pause of a replica move is in the shard's log, or 0. */
     public long getPausedVersion(int shard) {
         return getEntry(shard).pausedVersion;
+    }
+
+    /** Returns the replicas that the shard had at {@link #getConvergedVersion}. */
+    public List<Integer> getConvergedVoters(int shard) {
+        return getEntry(shard).convergedVoters;
     }
 
     public ChunkSizes getChunkSizes(int shard) {

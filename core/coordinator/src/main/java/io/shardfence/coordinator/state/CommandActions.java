@@ -28,7 +28,8 @@ public final class CommandActions {
             Command.KindCase.STEP_DOWN,
             Command.KindCase.TRUST_DISKS,
             Command.KindCase.BEGIN_BACKUP_OPERATION,
-            Command.KindCase.END_BACKUP_OPERATION);
+            Command.KindCase.END_BACKUP_OPERATION,
+            Command.KindCase.RECORD_BACKUP);
 
     private final ClusterState state;
     private final StateContext context;

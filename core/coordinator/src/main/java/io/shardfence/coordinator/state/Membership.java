@@ -7,6 +7,7 @@ import io.shardfence.protocol.ReplicaPlacement;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
@@ -134,7 +135,7 @@ public final class Membership {
             }
             next.setShards(shard.getId(), shard);
         }
-        publishTopology(next);
+        publishTopology(next, update.getLostVersion());
         return true;
     }
 
@@ -149,8 +150,8 @@ public final class Membership {
         servers.removeAll(silentServers);
         int replicaCount = getReplicaCount();
         if (servers.size() < replicaCount) {
-            return Outcomes.createRetryable(
-                    "a new shard needs " + replicaCount + " live servers, but there are " + servers.size());
+            return Outcomes.createRetryable("a new shard needs " + replicaCount
+                    + " live servers outside maintenance, but there are " + servers.size());
         }
         Topology.Builder next = topology.toBuilder();
         Outcome.Builder outcome = Outcomes.createOk();
@@ -192,9 +193,19 @@ public final class Membership {
                 .orElseThrow();
     }
 
+    /** Completes the version that the present action has published. */
+    void setPlacementDecision(Decision decision) {
+        topology = topology.toBuilder().setPlacementDecision(decision).build();
+    }
+
     void publishTopology(Topology.Builder next) {
+        publishTopology(next, 0);
+    }
+
+    private void publishTopology(Topology.Builder next, long lostVersion) {
         Topology previous = topology;
-        topology = next.setVersion(topology.getVersion() + 1).build();
+        topology = next.setVersion(Math.max(topology.getVersion(), lostVersion) + 1)
+                .build();
         indexTopology();
         if (!hasSameMembers(previous, topology)) {
             membershipVersion = topology.getVersion();
