@@ -8,7 +8,7 @@
 
 **Fix.** In `AddressBook`, the file's address wins for each node whose id and name it lists.
 
-**Tests.** `LocalCommandsTest.clusterServesAtEditedAddresses`.
+**Tests.** `DeliveryTest.addressInTheClusterFileOverridesTheStoredOne`. A first test, with one coordinator and one server as processes, also passed without the fix.
 
 **Rejected.** Refusing the file. A cluster whose machines have new addresses has no quorum for `node replace`, so it could never start again.
 

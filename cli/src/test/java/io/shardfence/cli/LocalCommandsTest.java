@@ -69,25 +69,6 @@ class LocalCommandsTest {
     }
 
     @Test
-    void clusterServesAtEditedAddresses() throws IOException {
-        runUp().expectExitCode(0);
-        LocalCluster cluster = LocalCluster.open(directory);
-        int port = Ports.findFreeRange(2);
-        cluster.stopNodes();
-        String text = Files.readString(cluster.getClusterFilePath());
-        for (NodeEntry node : cluster.getClusterFile().nodes()) {
-            text = text.replace("peer_port: " + node.peerPort(), "peer_port: " + port++);
-        }
-        Files.writeString(cluster.getClusterFilePath(), text);
-
-        cluster.startNode("coordinator-1");
-        cluster.startNode("server-1");
-
-        Cli.runCommand("backup", "--output=" + directory.resolve("backup"), "--cluster=" + cluster.getClusterFilePath())
-                .expectExitCode(0);
-    }
-
-    @Test
     void portClashFailsAndLeavesNoCluster() throws IOException {
         int basePort = Ports.findFreeRange(5);
         try (ServerSocket conflictingSocket = new ServerSocket(basePort + 4, 1, InetAddress.getLoopbackAddress())) {

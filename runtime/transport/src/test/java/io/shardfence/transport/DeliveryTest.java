@@ -8,6 +8,8 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.transport.TestPeer.Delivery;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,21 @@ class DeliveryTest extends PeerFixture {
         assertThat(takeEvent(client.deliveries)).isEqualTo(new Delivery(1, REQUEST));
         client.close();
         assertThat(takeEvent(node.disconnects)).isEqualTo(clientId);
+    }
+
+    @Test
+    void addressInTheClusterFileOverridesTheStoredOne() throws Exception {
+        ClusterFile original = createCluster("a", false).save();
+        TestPeer receiver = startPeer(original, 1);
+        Path path = original.path();
+        Files.writeString(
+                path, Files.readString(path).replace("peer_port: 1,", "peer_port: " + receiver.getPort() + ","));
+        TestPeer sender = startPeer(ClusterFile.load(path), 2);
+
+        sender.setNode(original.nodes().get(0).toNodeInfo());
+        sender.send(1, Lane.CONTROL, REQUEST);
+
+        assertThat(takeEvent(receiver.deliveries)).isEqualTo(new Delivery(2, REQUEST));
     }
 
     @Test

@@ -53,11 +53,14 @@ final class TestPeer implements Endpoint, AutoCloseable {
     }
 
     void setAddress(int nodeId, String host, int peerPort) {
-        NodeInfo node = NodeInfo.newBuilder()
+        setNode(NodeInfo.newBuilder()
                 .setId(nodeId)
                 .setHost(host)
                 .setPeerPort(peerPort)
-                .build();
+                .build());
+    }
+
+    void setNode(NodeInfo node) {
         runtime.execute(() -> runtime.getEnvironment().network().setNodes(List.of(node)));
     }
 
