@@ -2,6 +2,7 @@ package io.shardfence.api.admin;
 
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.HttpApi;
@@ -101,7 +102,8 @@ public final class AdminClient implements AutoCloseable {
         return new AdminClient(
                 new HttpConnector(clusterFile),
                 Executors.newCachedThreadPool(AdminClient::createThread),
-                new NodeRotation(clusterFile.getNodes(NodeEntry.Role.COORDINATOR)),
+                new NodeRotation(
+                        clusterFile.getNodes(NodeEntry.Role.COORDINATOR), () -> reloadCoordinators(clusterFile)),
                 DEFAULT_TIMEOUT);
     }
 
@@ -358,6 +360,18 @@ public final class AdminClient implements AutoCloseable {
 
     private AdminClient withElapsedTime(long startNs) {
         return withTimeout(timeout.minusNanos(System.nanoTime() - startNs));
+    }
+
+    /** Returns no node if the file is now unreadable, or describes another cluster. */
+    private static List<NodeEntry> reloadCoordinators(ClusterFile original) {
+        try {
+            ClusterFile current = ClusterFile.load(original.path());
+            return current.clusterId().equals(original.clusterId())
+                    ? current.getNodes(NodeEntry.Role.COORDINATOR)
+                    : List.of();
+        } catch (ConfigException e) {
+            return List.of();
+        }
     }
 
     private static String getUserName() {

@@ -73,7 +73,7 @@ final class HedgedCall<T> {
         this.executor = executor;
         this.rotation = rotation;
         this.exchange = exchange;
-        idleNodes = new ArrayDeque<>(rotation.getNodes());
+        idleNodes = new ArrayDeque<>(rotation.beginCall());
         nodeCount = idleNodes.size();
         finishedAttempts = new ArrayBlockingQueue<>(nodeCount);
         deadlineNs = nextAttemptNs + timeout.toNanos();
@@ -99,6 +99,7 @@ final class HedgedCall<T> {
             }
             recordFailure(attempt);
         }
+        rotation.recordTimeout();
         // A node that is still silent explains the failure better than another node's refused connection.
         for (NodeEntry node : rotation.getNodes()) {
             if (bestFailure.progress() == Progress.NOT_SENT && pendingNodes.contains(node)) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.shardfence.api.local.Ports;
+import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.Json;
@@ -25,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the client against three scripted coordinators. One that is not started refuses connections. */
 class AdminClientTest {
@@ -42,7 +44,7 @@ class AdminClientTest {
     private final int basePort = Ports.findFreeRange(9);
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<Received> requests = new CopyOnWriteArrayList<>();
-    private final AdminClient admin = connectClient();
+    private final AdminClient admin = AdminClient.connect(createClusterFile(Path.of("unsaved.yaml")));
 
     private record Reply(int status, String body) {}
 
@@ -212,14 +214,28 @@ class AdminClientTest {
         assertThatThrownBy(() -> admin.releaseStop("a", "")).isInstanceOf(IllegalArgumentException.class);
     }
 
-    private AdminClient connectClient() {
-        ClusterFileBuilder builder = new ClusterFileBuilder(Path.of("unsaved.yaml")).setReplicaCount(1);
+    @Test
+    void retryFindsTheCoordinatorThatWasAddedToTheClusterFile(@TempDir Path directory) throws IOException {
+        ClusterFile file = createClusterFile(directory.resolve("cluster.yaml"));
+        startCoordinator(2, request -> OK);
+        try (AdminClient running =
+                AdminClient.connect(file.withoutNode("coordinator-3").save())) {
+            assertThat(running.withTimeout(Duration.ofMillis(100)).stop("a").getSafeToSnapshot())
+                    .isFalse();
+            file.save();
+
+            assertThat(running.stop("a").getSafeToSnapshot()).isTrue();
+        }
+    }
+
+    private ClusterFile createClusterFile(Path path) {
+        ClusterFileBuilder builder = new ClusterFileBuilder(path).setReplicaCount(1);
         for (int index = 0; index < 3; index++) {
             builder.addNode(
                     NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", basePort + 3 + index, basePort + index, 0);
         }
         builder.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", basePort + 6, basePort + 7, basePort + 8);
-        return AdminClient.connect(builder.build());
+        return builder.build();
     }
 
     private void startCoordinator(int index, Function<Received, Reply> script) throws IOException {

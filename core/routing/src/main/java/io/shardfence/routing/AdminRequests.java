@@ -36,6 +36,7 @@ final class AdminRequests {
     private final LatencyEstimator latency = new LatencyEstimator(MIN_HEDGE_DELAY_MS);
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
     private List<Integer> coordinators = List.of();
+    private List<Integer> servers = List.of();
     private long nextRequestId;
     private int leader;
     private int pendingCount;
@@ -50,6 +51,10 @@ final class AdminRequests {
 
     void setCoordinators(List<Integer> nodeIds) {
         coordinators = nodeIds;
+    }
+
+    void setServers(List<Integer> nodeIds) {
+        servers = nodeIds;
     }
 
     void sendRequest(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
@@ -121,7 +126,7 @@ final class AdminRequests {
             long nowMs = env.scheduler().getNowMs();
             long remainingMs = deadlineMs - nowMs;
             long timeoutMs = remainingMs - Math.min(MAX_REPLY_MARGIN_MS, remainingMs / 10);
-            lastNode = chooseCoordinator();
+            lastNode = isServerDue() ? chooseServer() : chooseCoordinator();
             sentCount++;
             // A coordinator ignores the id of a request that it still holds, so a hedge only makes up for a lost
             // message.
@@ -187,6 +192,17 @@ final class AdminRequests {
             return Queries.isLarge(request) || Queries.isCheck(request);
         }
 
+        /** Every known coordinator may have been replaced, so after one attempt at each, every second one asks a server. */
+        private boolean isServerDue() {
+            int surplusCount = sentCount - coordinators.size();
+            return request.hasTopology() && !servers.isEmpty() && surplusCount >= 0 && surplusCount % 2 == 0;
+        }
+
+        private int chooseServer() {
+            return Topologies.getNextNode(
+                    servers, env.random().nextInt(servers.size()), node -> !health.isSuspected(node));
+        }
+
         /** Prefers the leader, which saves the forwarding, unless it was just tried or any replica can answer. */
         private int chooseCoordinator() {
             if (request.hasCommand() && lastNode == 0 && coordinators.contains(env.nodeId())) {
@@ -197,7 +213,9 @@ final class AdminRequests {
             if (needsLeader && hedgeCount == 0 && leader != lastNode && isUsable(leader)) {
                 return leader;
             }
-            int index = lastNode == 0 ? env.random().nextInt(coordinators.size()) : coordinators.indexOf(lastNode);
+            int index = coordinators.contains(lastNode)
+                    ? coordinators.indexOf(lastNode)
+                    : env.random().nextInt(coordinators.size());
             return Topologies.getNextNode(coordinators, index, this::isUsable);
         }
 

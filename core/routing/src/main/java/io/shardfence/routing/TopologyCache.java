@@ -4,6 +4,7 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -71,6 +72,10 @@ final class TopologyCache {
         // In a node, the network belongs to the node's own logic, whose topology may be newer.
         if (env.nodeId() == 0) {
             env.network().setNodes(nodes);
+            admin.setServers(nodes.stream()
+                    .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                    .map(NodeInfo::getId)
+                    .toList());
         }
     }
 }

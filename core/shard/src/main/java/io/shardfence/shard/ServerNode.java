@@ -11,6 +11,8 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
@@ -151,6 +153,7 @@ public final class ServerNode implements Endpoint {
             case RAFT -> raftHost.onMessage(peer, message.getRaft());
 
             case DATA_REQUEST -> onDataRequest(peer, message.getDataRequest());
+            case ADMIN_REQUEST -> onAdminRequest(peer, message.getAdminRequest());
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
             case COPY_REPLY -> onCopyReply(message.getCopyReply());
@@ -327,6 +330,15 @@ public final class ServerNode implements Endpoint {
         });
     }
 
+    /** Tells the topology to a client that reaches none of the coordinators that it knows. */
+    private void onAdminRequest(int peer, AdminRequest request) {
+        if (request.hasTopology()) {
+            AdminReply.Builder reply =
+                    AdminReply.newBuilder().setRequestId(request.getRequestId()).setTopology(getTopology());
+            server.send(peer, Lane.BULK, Envelope.newBuilder().setAdminReply(reply));
+        }
+    }
+
     private void publishTopology() {
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
@@ -361,8 +373,11 @@ public final class ServerNode implements Endpoint {
                 .build();
     }
 
+    /** A full disk need not hang, because leaders stop sending entries before it is full. */
     private boolean isStalled() {
+        DiskUsage usage = server.store().getDiskUsage();
         return raftHost.isDiskHung()
+                || (usage.capacityBytes() > 0 && usage.freeBytes() == 0)
                 || server.getNowMs() - coordinatorHeartbeatTimeMs >= COORDINATOR_SILENCE_TIMEOUT_MS;
     }
 

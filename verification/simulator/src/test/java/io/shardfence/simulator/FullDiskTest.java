@@ -53,6 +53,21 @@ class FullDiskTest {
     }
 
     @Test
+    void diskThatFillsAfterItsLastWriteIsRepairedUnderAHold() {
+        startCluster(4);
+        SimulatedNode follower = overfillFollower("nearly full disk");
+        cluster.getScheduler().runFor(70_000);
+        assertThat(getReplicas(0)).isEqualTo(replicas);
+
+        follower.getDisk().setCapacity(follower.getDisk().getUsedByteCount());
+        cluster.getScheduler().runFor(55_000);
+        assertThat(follower.isRunning()).isTrue();
+
+        cluster.getScheduler().runFor(20_000);
+        assertThat(getReplicas(0)).hasSize(3).doesNotContain(follower);
+    }
+
+    @Test
     void fullFollowerRecoversAfterDeletions() {
         startCluster(3);
         SimulatedNode follower = overfillFollower("nearly full disk");

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.AddShardsCommand;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -41,6 +44,30 @@ class StaleRouteTest {
         cluster.getNetwork()
                 .addFilter((sender, receiver, lane, message) ->
                         !message.getAdminReply().hasRoutePage());
+
+        assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys()))
+                .noneMatch(DataResult::isFailure);
+    }
+
+    @Test
+    void clientWhoseCoordinatorsAreGoneLearnsOfANewShardFromAServer() {
+        simulation.startCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        List<Integer> coordinators = Topologies.listCoordinators(cluster.getTopology());
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> !coordinators.contains(sender)
+                        || !message.getAdminReply().hasTopology());
+        simulation.requireOutcome(
+                Command.newBuilder()
+                        .setId("add")
+                        .setAddShards(AddShardsCommand.newBuilder().setCount(1))
+                        .build(),
+                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", List.of(6)), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
+        simulation.waitWhile(() -> Optional.of(simulation.readJob("job"))
+                .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
+                .map(String::valueOf));
 
         assertThat(simulation.runOperations(OperationType.SET, simulation.getAllKeys()))
                 .noneMatch(DataResult::isFailure);
