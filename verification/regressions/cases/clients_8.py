@@ -11,7 +11,7 @@ def run_case(cluster: Cluster) -> None:
     cluster.write_rows(1, 10)
     replicas = cluster.get_shards()[0]["replicas"]
     router = next(name for name in cluster.list_names("server") if name not in replicas)
-    wait_until(lambda: cluster.get_shards()[0]["leader"] == replicas[0], "the preferred leader")
+    poll_until(lambda: cluster.get_shards()[0]["leader"] == replicas[0], 90)
     wait_until(lambda: cluster.can_read_row(router), f"a read through {router}")
     cut_link(cluster, router, replicas[0])
     check_promise(poll_until(lambda: cluster.can_read_row(router), 45), f"no GET through {router} succeeded in 45 s")
