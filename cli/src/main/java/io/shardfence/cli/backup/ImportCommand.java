@@ -2,8 +2,8 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.RowCounter;
+import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowImporter;
-import io.shardfence.api.backup.RowLineReader;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
@@ -29,11 +29,17 @@ public final class ImportCommand extends ClusterCommand {
         if (!Files.isRegularFile(file)) {
             throw new IllegalArgumentException(file + " does not exist or is not a regular file");
         }
+        try (RowFile rows = new RowFile(file)) {
+            importRows(rows);
+        }
+        return ExitCodes.OK;
+    }
+
+    private void importRows(RowFile rows) throws IOException, InterruptedException {
         RowCounter counter = new RowCounter();
-        RowLineReader.readRows(file, counter);
+        rows.readRows(counter);
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            long skippedCount =
-                    RowImporter.importRows(client, importer -> RowLineReader.readRows(file, importer), overwrite);
+            long skippedCount = RowImporter.importRows(client, rows, overwrite);
             long writtenCount = counter.getRowCount() - skippedCount;
             Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
             tree.put("written_count", writtenCount);
@@ -46,6 +52,5 @@ public final class ImportCommand extends ClusterCommand {
                                     : "; skipped " + skippedCount
                                             + " whose keys exist, which --overwrite would replace"));
         }
-        return ExitCodes.OK;
     }
 }

@@ -17,9 +17,10 @@ final class BackupChecks {
     private BackupChecks() {}
 
     /** What all the snapshots of one backup have in common. */
-    private record Origin(String clusterId, int chunkCount, long mapVersion, String stopId) {
+    private record Origin(String clusterId, int chunkCount, long mapVersion, long restoreVersion, String stopId) {
         String describeOrigin() {
-            return "map version " + mapVersion + ", stop '" + stopId + "', cluster " + clusterId;
+            return "map version " + mapVersion + ", stop '" + stopId + "', cluster " + clusterId + ", restore version "
+                    + restoreVersion;
         }
     }
 
@@ -63,7 +64,8 @@ final class BackupChecks {
     private static List<Origin> getOrigins(SnapshotInfo snapshot) {
         Header header = snapshot.header();
         return header.stopIds().stream()
-                .map(stopId -> new Origin(header.clusterId(), header.chunkCount(), header.mapVersion(), stopId))
+                .map(stopId -> new Origin(
+                        header.clusterId(), header.chunkCount(), header.mapVersion(), header.restoreVersion(), stopId))
                 .toList();
     }
 

@@ -111,7 +111,8 @@ public final class BackupCut implements AutoCloseable {
                 List.of(stopId),
                 status.getMapVersion(),
                 status.getTimeUs(),
-                shard.getChunksList());
+                shard.getChunksList(),
+                0);
     }
 
     public BackupQuery.Builder createQuery(ShardCut shard) {

@@ -22,6 +22,7 @@ final class RetryingSender {
 
     private final OperationSender sender;
     private final LongSupplier clockNs;
+    private final boolean isOnlyWriter;
     private final AtomicLong successCount = new AtomicLong();
     private volatile long lastSuccessNs;
 
@@ -29,10 +30,21 @@ final class RetryingSender {
         CompletableFuture<DataResult> sendOperation(OperationKind kind, ByteString key, ByteString value);
     }
 
+    /** For a load into a fenced cluster. */
     RetryingSender(OperationSender sender, LongSupplier clockNs) {
+        this(sender, clockNs, true);
+    }
+
+    private RetryingSender(OperationSender sender, LongSupplier clockNs, boolean isOnlyWriter) {
+        this.isOnlyWriter = isOnlyWriter;
         this.sender = sender;
         this.clockNs = clockNs;
         lastSuccessNs = clockNs.getAsLong();
+    }
+
+    /** Repeats no write that may have applied, because a second application would undo another client's write. */
+    static RetryingSender createForLiveCluster(OperationSender sender, LongSupplier clockNs) {
+        return new RetryingSender(sender, clockNs, false);
     }
 
     /** The result is a failure only if retrying is of no use. */
@@ -59,8 +71,10 @@ final class RetryingSender {
     }
 
     private boolean isRetryable(DataResult failure, boolean othersSucceeded) {
+        boolean isStalled = clockNs.getAsLong() - lastSuccessNs >= STALL_TIMEOUT_NS;
         return switch (failure.status()) {
-            case OVERLOADED, UNKNOWN -> clockNs.getAsLong() - lastSuccessNs < STALL_TIMEOUT_NS;
+            case OVERLOADED -> !isStalled;
+            case UNKNOWN -> isOnlyWriter && !isStalled;
             // The client has already retried for its whole timeout, or the shard refuses it for good.
             case UNAVAILABLE -> othersSucceeded;
             default -> false;

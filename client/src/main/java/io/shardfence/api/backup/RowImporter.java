@@ -23,15 +23,20 @@ public final class RowImporter {
 
     private record PendingWrite(int byteCount, CompletableFuture<DataResult> result) {}
 
-    private RowImporter(ShardfenceClient client, boolean overwrite) {
-        operations = new RetryingSender(client::execute, System::nanoTime);
+    private RowImporter(RetryingSender.OperationSender sender, boolean overwrite) {
+        operations = RetryingSender.createForLiveCluster(sender, System::nanoTime);
         kind = overwrite ? OperationKind.OPERATION_KIND_SET : OperationKind.OPERATION_KIND_SET_IF_ABSENT;
     }
 
     /** Returns how many rows were skipped because their keys exist, which is 0 with {@code overwrite}. */
     public static long importRows(ShardfenceClient client, RowSource source, boolean overwrite)
             throws IOException, InterruptedException {
-        RowImporter importer = new RowImporter(client, overwrite);
+        return importRows(client::execute, source, overwrite);
+    }
+
+    static long importRows(RetryingSender.OperationSender sender, RowSource source, boolean overwrite)
+            throws IOException, InterruptedException {
+        RowImporter importer = new RowImporter(sender, overwrite);
         source.readRows(importer::writeRow);
         while (!importer.pendingWrites.isEmpty()) {
             importer.awaitOldestWrite();

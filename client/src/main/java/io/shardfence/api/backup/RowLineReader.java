@@ -13,6 +13,7 @@ import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Row;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -34,7 +35,14 @@ public final class RowLineReader {
 
     /** Throws an IllegalArgumentException that names the first invalid line. */
     public static void readRows(Path path, RowConsumer consumer) throws IOException, InterruptedException {
-        try (JsonParser parser = JSON.createParser(Files.newInputStream(path))) {
+        try (InputStream input = Files.newInputStream(path)) {
+            readRows(path, input, consumer);
+        }
+    }
+
+    /** Leaves {@code input} open. {@code path} only names it in errors. */
+    static void readRows(Path path, InputStream input, RowConsumer consumer) throws IOException, InterruptedException {
+        try (JsonParser parser = JSON.createParser(input).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
             for (Row row = readRow(path, parser); row != null; row = readRow(path, parser)) {
                 consumer.acceptRow(row.getKey(), row.getValue());
             }

@@ -53,6 +53,9 @@ final class SnapshotFormat {
             output.writeInt(range.getStart());
             output.writeInt(range.getEnd());
         }
+        if (header.restoreVersion() != 0) {
+            output.writeLong(header.restoreVersion());
+        }
         return bytes.toByteArray();
     }
 
@@ -73,6 +76,8 @@ final class SnapshotFormat {
         for (int count = input.readInt(); count > 0; count--) {
             chunks.add(ChunkSpace.createRange(input.readInt(), input.readInt()));
         }
-        return new Header(clusterId, shard, shardCount, chunkCount, stopIds, mapVersion, timeUs, chunks);
+        long restoreVersion = input.available() > 0 ? input.readLong() : 0;
+        return new Header(
+                clusterId, shard, shardCount, chunkCount, stopIds, mapVersion, timeUs, chunks, restoreVersion);
     }
 }

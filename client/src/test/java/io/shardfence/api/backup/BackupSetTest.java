@@ -96,6 +96,26 @@ class BackupSetTest {
     }
 
     @Test
+    void snapshotFromTheOtherSideOfARestoreIsNamed() throws IOException {
+        Header before = createHeader(0, "cluster", 7, List.of("stop"), 0, 1);
+        writeSnapshot(
+                new Header(
+                        "cluster",
+                        0,
+                        before.shardCount(),
+                        before.chunkCount(),
+                        before.stopIds(),
+                        7,
+                        before.timeUs(),
+                        before.chunks(),
+                        3),
+                List.of());
+
+        assertThatThrownBy(() -> BackupSet.verifyDirectory(directory))
+                .hasMessageContainingAll("shard 0", "restore version 3");
+    }
+
+    @Test
     void overlappingStopOfAnotherToolIsHarmless() throws Exception {
         writeSnapshot(createHeader(0, "cluster", 7, List.of("other-tool", "stop"), 0, 1), List.of());
 
@@ -160,7 +180,8 @@ class BackupSetTest {
                 stopIds,
                 mapVersion,
                 1,
-                List.of(ChunkSpace.createRange(startChunk, endChunk)));
+                List.of(ChunkSpace.createRange(startChunk, endChunk)),
+                0);
     }
 
     private static List<Row> createRows(int chunk, int valueBytes) {

@@ -16,7 +16,8 @@ public interface SnapshotSink {
             List<String> stopIds,
             long mapVersion,
             long timeUs,
-            List<ChunkRange> chunks) {
+            List<ChunkRange> chunks,
+            long restoreVersion) {
         /** Returns the oldest of the stops. */
         public String stopId() {
             return stopIds.get(0);

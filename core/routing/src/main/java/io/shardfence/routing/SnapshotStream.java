@@ -62,7 +62,7 @@ final class SnapshotStream {
                         OutcomeStatus.OUTCOME_STATUS_REJECTED,
                         "no acknowledged stop is in effect; run `shardfence stop` first");
             } else {
-                openSnapshot(stopIds);
+                openSnapshot(status);
             }
         });
     }
@@ -79,23 +79,31 @@ final class SnapshotStream {
                 }));
     }
 
-    private void openSnapshot(List<String> stopIdsBefore) {
+    private void openSnapshot(StatusReply statusBefore) {
         ShardQuery.Builder query = createQuery().setOpenSnapshot(OpenSnapshot.getDefaultInstance());
         queries.sendToLeader(query, timeoutMs, requireOk(opened -> {
             cut = opened;
-            readStatus(status -> confirmStop(opened, stopIdsBefore, status));
+            readStatus(status -> confirmStop(opened, statusBefore, status));
         }));
     }
 
-    private void confirmStop(QueryResult opened, List<String> stopIdsBefore, StatusReply status) {
+    private void confirmStop(QueryResult opened, StatusReply statusBefore, StatusReply status) {
+        long restoreVersion = status.getRestore().getVersion();
+        if (restoreVersion != statusBefore.getRestore().getVersion()) {
+            failStream(
+                    OutcomeStatus.OUTCOME_STATUS_REJECTED,
+                    "a restore began while shard " + shard + " opened its snapshot");
+            return;
+        }
         List<String> stopIds = getAcknowledgedStopIds(status).stream()
-                .filter(stopIdsBefore::contains)
+                .filter(getAcknowledgedStopIds(statusBefore)::contains)
                 .toList();
         if (stopIds.isEmpty()) {
             env.tracer().hitProbe(ClientProbe.STOP_RELEASED_DURING_SNAPSHOT_CUT);
             failStream(
                     OutcomeStatus.OUTCOME_STATUS_REJECTED,
-                    "stop " + stopIdsBefore.get(0) + " was released while shard " + shard + " opened its snapshot");
+                    "stop " + getAcknowledgedStopIds(statusBefore).get(0) + " was released while shard " + shard
+                            + " opened its snapshot");
             return;
         }
         // The shard may not have applied a split yet. It is ahead only of a coordinator that has lost entries.
@@ -112,7 +120,8 @@ final class SnapshotStream {
                         status.getMapVersion(),
                         status.getTimeUs(),
                         space.refineRanges(
-                                opened.reply().getChunksList(), opened.reply().getChunkCount())));
+                                opened.reply().getChunksList(), opened.reply().getChunkCount()),
+                        restoreVersion));
     }
 
     private void streamPages(QueryResult opened, SnapshotSink.Header header) {

@@ -156,6 +156,19 @@ class SnapshotStreamTest {
         assertThat(events).containsExactly("open [a]", "OUTCOME_STATUS_RETRYABLE");
     }
 
+    @Test
+    void restoreDuringTheCutIsRejected() {
+        sendStatus(createHold("a", true));
+        answerQuery(ShardQueryReply.newBuilder());
+        StatusReply.Builder status = StatusReply.newBuilder().setShardCount(2).addHolds(createHold("a", true));
+        status.getRestoreBuilder().setVersion(3);
+
+        cluster.sendAdminReply(
+                cluster.takeNext(cluster.adminRequests), AdminReply.newBuilder().setStatus(status));
+
+        assertThat(events).containsExactly("OUTCOME_STATUS_REJECTED");
+    }
+
     private void openStream() {
         sendStatus(createHold("a", true));
         answerQuery(ShardQueryReply.newBuilder());

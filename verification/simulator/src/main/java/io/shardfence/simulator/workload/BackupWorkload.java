@@ -160,8 +160,8 @@ public final class BackupWorkload {
         }
 
         private void compareWithDownload(ShardCut cut, Map<Integer, Long> merged) {
-            SnapshotSink.Header header =
-                    new SnapshotSink.Header("", cut.getShard(), cuts.size(), 0, List.of(id), 0, 0, cut.getChunksList());
+            SnapshotSink.Header header = new SnapshotSink.Header(
+                    "", cut.getShard(), cuts.size(), 0, List.of(id), 0, 0, cut.getChunksList(), 0);
             Map<Integer, Long> downloaded = new TreeMap<>();
             client.streamCut(cut.getNodes(0), createQuery(cut).build(), header, TIMEOUT_MS, new SnapshotSink() {
                 @Override
