@@ -1,5 +1,5 @@
 /*
- * A hold and one optional replica move: two voters that lead in turn, each with its own, possibly
+ * A hold and one optional replica move: five voters that lead in turn, each with its own, possibly
  * old, topology. The shard's log appears as its committed membership.
  *
  * The topology's versions are: no change, the move has begun, it is paused, and it is complete.
@@ -8,7 +8,7 @@
 #include "checks.pml"
 
 #ifndef VOTERS
-#define VOTERS 2
+#define VOTERS 5
 #endif
 
 bool isProposalDelayed;

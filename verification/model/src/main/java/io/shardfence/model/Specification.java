@@ -12,7 +12,7 @@ enum Specification {
     REBUILD("rebuild.pml", "REPLICAS 3"),
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
-    PAUSE("pause.pml", "VOTERS 2"),
+    PAUSE("pause.pml", "VOTERS 5"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     BRANCHES_WITH_THREE_NODES("branches.pml", "NODES 3"),
     BRANCHES_WITH_FIVE_NODES("branches.pml", "NODES 5"),
