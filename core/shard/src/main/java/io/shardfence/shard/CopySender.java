@@ -154,15 +154,28 @@ final class CopySender {
         }
     }
 
+    /** Returns by how much a write of {@code byteCount} bytes to {@code key} may increase the backlog. */
+    int getWriteCost(ByteString key, int byteCount) {
+        return recentChanges == null || !acceptedCursor.getScanComplete()
+                ? 0
+                : Math.max(0, byteCount - recentChanges.getListedBytes(key));
+    }
+
+    /** Returns the cost of an admitted write that has changed no row. */
+    void refundWrite(int costBytes) {
+        writeCredit.refundWrite(costBytes);
+    }
+
     /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
     boolean admitWrite(ByteString key, int byteCount) {
-        if (recentChanges == null || !acceptedCursor.getScanComplete() || recentChanges.containsKey(key)) {
+        int costBytes = getWriteCost(key, byteCount);
+        if (costBytes == 0) {
             return true;
         }
         if (isDelayingWrites()) {
             return false;
         }
-        writeCredit.chargeWrite(byteCount);
+        writeCredit.chargeWrite(costBytes);
         if (writeCredit.isOverdrawn()) {
             caughtUpMoveId = 0;
         }
@@ -177,6 +190,11 @@ final class CopySender {
         }
         if (!sendsChanges()) {
             caughtUpMoveId = 0;
+            writeCredit.resetBalance();
+        } else if (writeCredit.isExhausted()
+                && source.isComplete(acceptedCursor)
+                && replica.getUnappliedByteCount() < server.rules().getMaxPageBytes()) {
+            // Duplicates and refused writes have used the credit, and no batch will follow that earns it back.
             writeCredit.resetBalance();
         }
         recentChanges =

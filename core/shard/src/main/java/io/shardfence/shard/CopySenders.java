@@ -37,10 +37,21 @@ final class CopySenders {
         return senders.get(copyId);
     }
 
+    int getWriteCost(RowAddress row, int byteCount) {
+        CopySender sender = findByRow(row);
+        return sender == null ? 0 : sender.getWriteCost(row.key(), byteCount);
+    }
+
+    void refundWrite(RowAddress row, int costBytes) {
+        CopySender sender = findByRow(row);
+        if (sender != null) {
+            sender.refundWrite(costBytes);
+        }
+    }
+
     /** Returns false if a write must wait for the copy of its chunk to catch up. */
     boolean admitWrite(RowAddress row, int byteCount) {
-        Copy copy = state.getCopies().findByChunk(row.chunk());
-        CopySender sender = copy == null ? null : senders.get(copy.getId());
+        CopySender sender = findByRow(row);
         if (sender == null || sender.admitWrite(row.key(), byteCount)) {
             return true;
         }
@@ -82,6 +93,11 @@ final class CopySenders {
     void closeAll() {
         senders.values().forEach(CopySender::close);
         senders.clear();
+    }
+
+    private @Nullable CopySender findByRow(RowAddress row) {
+        Copy copy = state.getCopies().findByChunk(row.chunk());
+        return copy == null ? null : senders.get(copy.getId());
     }
 
     static boolean needsSender(@Nullable Copy copy) {

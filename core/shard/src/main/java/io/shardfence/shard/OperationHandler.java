@@ -152,7 +152,7 @@ final class OperationHandler {
             flush.request();
             reads.add(pending);
         } else if (pauseCount == 0 && senders.admitWrite(row, pending.getByteCount())) {
-            guardWrite(pending);
+            guardWrite(pending.withCreditBytes(senders.getWriteCost(row, pending.getByteCount())));
         } else {
             enqueueOperation(pending);
         }
@@ -367,6 +367,9 @@ final class OperationHandler {
         @Override
         public void onWriteApplied(int index, ResultCode code) {
             PendingOperation pending = batch.get(index);
+            if (code != ResultCode.RESULT_CODE_OK && pending.creditBytes() > 0) {
+                senders.refundWrite(locateRow(pending), pending.creditBytes());
+            }
             if (code != ResultCode.RESULT_CODE_UNAVAILABLE || checkAccess(pending, locateRow(pending))) {
                 sendResult(pending, code);
             }

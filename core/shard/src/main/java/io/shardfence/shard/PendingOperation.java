@@ -5,7 +5,16 @@ import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.WriteId;
 
 /** A read or write that has arrived from {@code peer} and has not been answered, with its request's confirmed time. */
-record PendingOperation(int peer, Operation operation, long arrivalMs, long confirmedTime) {
+record PendingOperation(int peer, Operation operation, long arrivalMs, long confirmedTime, int creditBytes) {
+    PendingOperation(int peer, Operation operation, long arrivalMs, long confirmedTime) {
+        this(peer, operation, arrivalMs, confirmedTime, 0);
+    }
+
+    /** Returns this write with the bytes that its admission has taken from a {@link WriteCredit}. */
+    PendingOperation withCreditBytes(int byteCount) {
+        return byteCount == creditBytes ? this : new PendingOperation(peer, operation, arrivalMs, confirmedTime, byteCount);
+    }
+
     WriteId getId() {
         return WriteId.newBuilder()
                 .setSession(operation.getSession())

@@ -34,6 +34,11 @@ final class WriteCredit {
         balanceBytes -= byteCount;
     }
 
+    /** A reset may have returned the charge already, so a refund raises the balance at most to its initial value. */
+    void refundWrite(int byteCount) {
+        balanceBytes += Math.max(0, Math.min(byteCount, initialBytes - balanceBytes));
+    }
+
     /**
      * Counts the bytes of {@code batch} as writes are charged: without message headers and row trailers. With them, small
      * rows and batches without a change would earn more credit than their writes cost.

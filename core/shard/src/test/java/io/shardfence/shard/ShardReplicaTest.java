@@ -1,5 +1,8 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.wire.CopyRequest;
+import io.shardfence.protocol.wire.CopyReply;
+import io.shardfence.protocol.wire.CopyCursor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.Test;
 /** What a shard's leader answers around a freeze and a loss of leadership. */
 class ShardReplicaTest {
     private static final int CHUNK_COUNT = 4;
+    /** Six such values exhaust the write credit. */
+    private static final int LARGE_VALUE_BYTES = 100 << 10;
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedReplica replica = new ScriptedReplica();
@@ -89,6 +94,44 @@ class ShardReplicaTest {
         assertThat(page.getRowsList()).isEqualTo(batch.getRowsList());
         assertThat(page.getSalvage().getLastPosition()).isEqualTo(-1);
         assertThat(page.getSalvage().getLastRowChangeIndex()).isEqualTo(2);
+    }
+
+    /** Duplicates return OK, so only the copy's lack of a backlog shows that they have changed nothing. */
+    @Test
+    void duplicateWritesDoNotBlockACopyThatHasCaughtUp() {
+        startCaughtUpCopy();
+        assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES)).isTrue();
+        acceptCopyRequest();
+
+        for (int count = 0; count < 20; count++) {
+            assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES)).isTrue();
+        }
+    }
+
+    @Test
+    void writesThatChangeNoRowCostNoCreditBesideABacklog() {
+        startCaughtUpCopy();
+        assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", 1)).isTrue();
+
+        for (int sequence = 2; sequence < 30; sequence++) {
+            assertThat(tryWrite(sequence, OperationKind.OPERATION_KIND_SET_IF_ABSENT, "key", LARGE_VALUE_BYTES)).isTrue();
+        }
+    }
+
+    @Test
+    void growthOfRowsInTheBacklogCostsCredit() {
+        startCaughtUpCopy();
+        int sequence = 0;
+        int admittedCount = 0;
+        for (int index = 0; index < 20; index++) {
+            sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + index, 1);
+        }
+
+        while (admittedCount < 20 && sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + admittedCount, LARGE_VALUE_BYTES)) {
+            admittedCount++;
+        }
+
+        assertThat(admittedCount).isEqualTo(6);
     }
 
     @Test
@@ -248,6 +291,48 @@ class ShardReplicaTest {
         shard.onQuery(ScriptedServer.PEER, query.build());
         replica.commitProposals(shard);
         return takeQueryReply().getBackup().getCut();
+    }
+
+    private void startCaughtUpCopy() {
+        shard.onDirective(createDirective(2).addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY)).build());
+        replica.commitProposals(shard);
+        acceptCopyRequest();
+    }
+
+    private void acceptCopyRequest() {
+        CopyRequest request = takeCopyRequest();
+        shard.onCopyReply(createCopyReply(request, request.getBatch().getTo()).setAccepted(true).build());
+    }
+
+    private CopyRequest takeCopyRequest() {
+        server.scheduler.runFor(100);
+        shard.onTick(server.scheduler.getNowMs());
+        return server.takeMessage(Envelope::hasCopyRequest).getCopyRequest();
+    }
+
+    private static CopyReply.Builder createCopyReply(CopyRequest request, CopyCursor cursor) {
+        return CopyReply.newBuilder().setCopyId(1).setRequestId(request.getRequestId()).setCursor(cursor);
+    }
+
+    /** As {@link #sendWrite}, after a tick, on which the copy may send a batch. */
+    private boolean tryWrite(long sequence, OperationKind kind, String key, int valueBytes) {
+        shard.onTick(server.scheduler.getNowMs());
+        return sendWrite(sequence, kind, key, valueBytes);
+    }
+
+    /** Returns whether the write entered the log without waiting. */
+    private boolean sendWrite(long sequence, OperationKind kind, String key, int valueBytes) {
+        server.sendOperation(shard, Operation.newBuilder()
+                .setKind(kind)
+                .setSession(1)
+                .setSequence(sequence)
+                .setKey(ByteString.copyFromUtf8(key))
+                .setValue(ByteString.copyFrom(new byte[valueBytes]))
+                .build());
+        server.scheduler.runFor(1);
+        boolean isProposed = !replica.proposals.isEmpty();
+        replica.commitProposals(shard);
+        return isProposed;
     }
 
     private void completeRead(boolean confirmed) {

@@ -38,6 +38,8 @@ public final class Copy {
     long freezeTimeMs;
     /** Local, and only for estimates. */
     int lastChangeBytes;
+    /** Local, and only for estimates: by how much writes have made the chunks grow. */
+    long growthBytes;
     /** Local: present while this replica sends the copy's changes. */
     @Nullable
     RecentChanges recentChanges;

@@ -113,7 +113,7 @@ public final class CopySource {
             return recent.getByteCount();
         }
         long changeCount = Math.max(0, copy.changeCount - cursor.getChangeCount());
-        return Math.min(copy.byteCount, changeCount * copy.lastChangeBytes);
+        return Math.min(copy.byteCount + Math.max(0, copy.growthBytes), changeCount * copy.lastChangeBytes);
     }
 
     /**

@@ -29,8 +29,10 @@ public final class RecentChanges {
         this.maxKeyCount = maxKeyCount;
     }
 
-    public boolean containsKey(ByteString key) {
-        return changes.containsKey(key);
+    /** Returns the bytes of the key and the stored value of the listed change of {@code key}, or 0 if there is none. */
+    public int getListedBytes(ByteString key) {
+        Change change = changes.get(key);
+        return change == null ? 0 : change.rowBytes() - ChunkSamples.getRowBytes(0, 0);
     }
 
     long getFirstIndex() {

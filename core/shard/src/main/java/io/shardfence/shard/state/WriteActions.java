@@ -62,8 +62,10 @@ public final class WriteActions {
         if (value == null) {
             state.deleteRecords.recordDelete(state.getRowFormat().getVersion(), row);
         }
-        state.addByteCount(state.rows.writeRow(extent.storageId(), row, value));
+        long growthBytes = state.rows.writeRow(extent.storageId(), row, value);
+        state.addByteCount(growthBytes);
         if (copy != null) {
+            copy.growthBytes += growthBytes;
             copy.lastChangeBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
             state.changedKeys.recordChange(copy, row, copy.changeCount++, copy.lastChangeBytes);
             copy.lastChange = state.history.recordEntry();
