@@ -40,6 +40,8 @@ final class Download {
 
     /** The same for any source. */
     private long lastProgressMs;
+    /** The last time at which a live source had the file, and said that the operator's rate delays it. */
+    private long lastRateLimitedMs = Long.MIN_VALUE;
 
     Download(
             TransferContext context,
@@ -135,6 +137,9 @@ final class Download {
         if (buffer.getByteCount() == 0 && isUsable(getSource())) {
             recordProgress();
         }
+        if (isUsable(getSource()) && downloads.isRateLimited(getSource())) {
+            lastRateLimitedMs = nowMs;
+        }
         if (nowMs - lastWatchMs >= WATCH_INTERVAL_MS) {
             sendWatches();
         }
@@ -142,7 +147,7 @@ final class Download {
         if (fetch.waitReason == Fetch.WaitReason.NETWORK) {
             leaveBusySource();
         }
-        if (nowMs - lastProgressMs >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
+        if (nowMs - Math.max(lastProgressMs, lastRateLimitedMs) >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
             downloads.remove(id);
             fetch.reportUnavailable();
             return;

@@ -101,6 +101,10 @@ final class Downloads {
         return context.getNowMs() >= getPeer(peer).replyDeadlineMs;
     }
 
+    boolean isRateLimited(int peer) {
+        return getPeer(peer).rateLimited;
+    }
+
     void expectReply(int peer) {
         Peer state = getPeer(peer);
         state.replyDeadlineMs =
@@ -111,7 +115,7 @@ final class Downloads {
     Fetch.WaitReason findLimit(int source) {
         if (writingPieceCount >= MAX_WRITING_PIECE_COUNT / 2) {
             return Fetch.WaitReason.DISK;
-        } else if (context.pacer().inbound.isDelaying() || getPeer(source).rateLimited) {
+        } else if (context.pacer().inbound.isDelaying() || isRateLimited(source)) {
             return Fetch.WaitReason.OPERATOR_RATE;
         } else if (getPeer(source).holdsRequests) {
             return Fetch.WaitReason.SOURCE;

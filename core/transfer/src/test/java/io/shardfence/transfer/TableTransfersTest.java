@@ -231,6 +231,17 @@ class TableTransfersTest {
     }
 
     @Test
+    void fetchWaitsForASourceWhoseRateLimitHasALongDebt() {
+        donor.pacer.setRateLimit(1 << 20);
+        cluster.scheduler.runFor(100);
+        donor.pacer.charge(Direction.OUTBOUND, (2 * Download.GIVE_UP_MS / 1_000) << 20);
+        Result result = first.fetch(table, donor);
+        cluster.scheduler.runFor(2 * Download.GIVE_UP_MS);
+
+        assertThat(result.await()).isEqualTo(Outcome.FETCHED);
+    }
+
+    @Test
     void rateLimitCapsTheBytesOutOfANode() {
         donor.pacer.setRateLimit(1 << 20);
         List<Result> results = List.of(first.fetch(table, donor), second.fetch(table, donor));
