@@ -109,7 +109,11 @@ final class MoveOpener {
                 .setRecipient(copy.getRecipient())
                 .setJob(copy.getJob())
                 .build();
-        proposeMove(open, copy.isScanned() ? 0 : 1, callback);
+        loads.countKeptCopy(copy, -1);
+        proposeMove(open, copy.isScanned() ? 0 : 1, result -> {
+            loads.countKeptCopy(copy, 1);
+            callback.accept(result);
+        });
     }
 
     /** Counts the move's slot as free at once, so that its successor opens in the same log entry. */

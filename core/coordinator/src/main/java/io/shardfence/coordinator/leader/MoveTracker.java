@@ -110,7 +110,9 @@ final class MoveTracker {
 
     private void followMove(TrackedCopy tracked) {
         if (tracked.moveId != tracked.copy.getMoveId()) {
+            loads.projectCopy(tracked, -1);
             tracked.resetMove();
+            loads.projectCopy(tracked, 1);
             tracked.lastProgressMs = context.getNowMs();
         }
         if (tracked.copy.isCommitted()) {

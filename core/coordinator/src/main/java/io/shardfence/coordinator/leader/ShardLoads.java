@@ -45,6 +45,7 @@ final class ShardLoads {
         long outgoingLoad;
         long incomingLoad;
         int singleMoveCount;
+        int keptCopyCount;
         long singleOutgoingLoad;
         long singleIncomingLoad;
     }
@@ -163,9 +164,17 @@ final class ShardLoads {
         return getLoad(shard) + getProjection(shard).incomingLoad;
     }
 
-    /** Returns the shard's proposed moves and its copies, other than those of reshards. */
+    /** Returns the shard's proposed and unclosed moves, other than those of reshards. */
     int getSingleMoveCount(int shard) {
-        return getProjection(shard).singleMoveCount;
+        return getProjection(shard).singleMoveCount - getProjection(shard).keptCopyCount;
+    }
+
+    /** Counts {@code copy} as one without a move if {@code sign} is 1, and undoes that if {@code sign} is -1. */
+    void countKeptCopy(Copy copy, int sign) {
+        if (!copy.isReshard()) {
+            getProjection(copy.getDonor()).keptCopyCount += sign;
+            getProjection(copy.getRecipient()).keptCopyCount += sign;
+        }
     }
 
     /** Returns the load of those moves and copies that leave the shard. */
@@ -192,6 +201,7 @@ final class ShardLoads {
         projectBytes(copy.getDonor(), copy.getRecipient(), sign * tracked.totalByteCount, copy.isReshard());
         long load = tracked.totalByteCount + CHUNK_COST_BYTES * copy.getChunkCount();
         projectLoad(copy.getDonor(), copy.getRecipient(), sign * load, copy.isReshard() ? 0 : sign);
+        countKeptCopy(copy, tracked.moveId == 0 ? sign : 0);
     }
 
     void projectProposal(OpenMove open, int sign) {

@@ -52,6 +52,24 @@ class KeptCopiesTest {
                 .isEqualTo(copyIds.subList(0, 2));
     }
 
+    @Test
+    void drainRunsBesideTheBalancersKeptCopiesOutsideTheDailyWindows() {
+        CoordinatorCluster large = new CoordinatorCluster(Specs.createSpec(3, 1_200, 0, 600).setMaxConcurrentMoves(300));
+        large.shards.prepares = false;
+        large.releaseInitialHold();
+        large.waitUntil(() -> large.shards.getFrozenMoves(0).size() == 256);
+        large.runSuccessfully(Commands.createStop("stop", "default", true));
+        large.runSuccessfully(Commands.createScheduleUpdate("schedule", "11:11-11:12"));
+        large.shards.prepares = true;
+        large.runSuccessfully(Commands.createStart("start"));
+        large.scheduler.runFor(1_000);
+        assertThat(large.shards.getOutgoingCopies(0)).hasSize(256);
+
+        large.runSuccessfully(Commands.createDrain("drain", 2));
+
+        large.waitUntil(() -> !large.shards.getOutgoingCopies(2).isEmpty());
+    }
+
     /** The recipient has staged every row, but no move prepares. */
     private List<Long> stopUnfinishedCopies() {
         cluster.shards.prepares = false;
