@@ -15,10 +15,13 @@ final class LeaderTransfer {
     /** The preferred leader must have been eligible, and this term must have lasted, for this long. */
     private static final long PREFERENCE_DELAY_MS = 3_000;
 
+    private static final long PREFERENCE_SUSPENSION_MS = 60_000;
+
     private final Leader leader;
     private final RaftGroup group;
     private final HostContext host;
     private int target;
+    private RaftSignal signal = RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW;
     private boolean signalDue;
     private long deadlineMs;
     private long nextAttemptMs = Long.MIN_VALUE;
@@ -58,6 +61,12 @@ final class LeaderTransfer {
         return isActive();
     }
 
+    void startSuspendingPreference() {
+        if (startToBestVoter()) {
+            signal = RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW_SUSPENDING_PREFERENCE;
+        }
+    }
+
     /** Signals the target once it holds the whole log, and every proposal has been applied and so answered here. */
     void flush() {
         long lastIndex = group.log.getLastIndex();
@@ -69,7 +78,7 @@ final class LeaderTransfer {
             host.hitProbe(RaftProbe.LEADER_TRANSFERRED);
             // The lane of the appends, so that the target knows its leader when the signal arrives.
             group.send(
-                    target, group.getAppendLane(), group.createMessage().setSignal(RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW));
+                    target, group.getAppendLane(), group.createMessage().setSignal(signal));
         }
     }
 
@@ -125,7 +134,7 @@ final class LeaderTransfer {
                 && !host.slowness.isSlow(node)
                 && !host.peers.isLessWarmedUp(node, host.nodeId)
                 && host.peers.getEligibleDurationMs(node) >= PREFERENCE_DELAY_MS
-                && host.getNowMs() - leader.startTimeMs >= PREFERENCE_DELAY_MS;
+                && host.getNowMs() - leader.startTimeMs >= (group.getTerm() == group.preferenceSuspendedTerm ? PREFERENCE_SUSPENSION_MS : PREFERENCE_DELAY_MS);
     }
 
     private boolean hasDiskSpace(int node) {
@@ -145,6 +154,7 @@ final class LeaderTransfer {
 
     private void start(int node) {
         target = node;
+        signal = RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW;
         signalDue = true;
         deadlineMs = host.getNowMs() + TIMEOUT_MS + 4 * host.peers.getRoundTripMs(node);
         group.requestFlush();

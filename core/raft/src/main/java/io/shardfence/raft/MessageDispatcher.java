@@ -81,6 +81,9 @@ final class MessageDispatcher {
         }
         if (signal == RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW) {
             group.election.onTimeoutNow();
+        } else if (signal == RaftSignal.RAFT_SIGNAL_TIMEOUT_NOW_SUSPENDING_PREFERENCE) {
+            group.preferenceSuspendedTerm = term + 1;
+            group.election.onTimeoutNow();
         } else if (signal == RaftSignal.RAFT_SIGNAL_RESIGNATION) {
             group.forgetLeader();
         }

@@ -39,6 +39,8 @@ final class RaftGroup implements Replica {
     final SnapshotReceiver snapshotReceiver;
     final IntactCopies intactCopies;
     final MessageDispatcher dispatcher;
+    /** The term that this replica leads, if at all, because of {@link #stepDownSuspendingPreference}. */
+    long preferenceSuspendedTerm;
 
     private final HostContext host;
     private final List<Runnable> syncCallbacks = new ArrayList<>();
@@ -180,6 +182,13 @@ final class RaftGroup implements Replica {
             requestFlush();
         } else {
             callback.onConfirmation(false);
+        }
+    }
+
+    @Override
+    public void stepDownSuspendingPreference() {
+        if (leaderRole != null) {
+            leaderRole.transfer.startSuspendingPreference();
         }
     }
 

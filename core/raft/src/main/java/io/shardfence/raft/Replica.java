@@ -37,6 +37,9 @@ public interface Replica {
     /** Hands leadership to a live, caught-up voter. Returns false if this replica does not lead or there is none. */
     boolean stepDown();
 
+    /** As {@link #stepDown}, and the successor does not hand over to the preferred leader within a minute. */
+    void stepDownSuspendingPreference();
+
     /** Ends this replica's leadership, and seeks a new one in a term above both {@code term} and the present one. */
     void campaignAboveTerm(long term);
 

@@ -53,6 +53,7 @@ final class CopySender {
     private final CopyRequests requests;
     private final TokenBucket throttle;
     private final WriteCredit writeCredit;
+    private final SilentLeader silentLeader;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
     private CopyCursor cursor = CopyCursor.getDefaultInstance();
 
@@ -111,6 +112,7 @@ final class CopySender {
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
         this.onReportChange = onReportChange;
         requests = new CopyRequests(server);
+        silentLeader = new SilentLeader(server.directory());
         writeCredit = new WriteCredit((long) MAX_BACKLOG_PAGES * server.rules().getMaxPageBytes());
         // A table file costs too much to be built on a guess.
         probeNeeded = source.needsTable(cursor);
@@ -186,7 +188,7 @@ final class CopySender {
     void advanceCopy() {
         Sent expired = requests.findExpired();
         if (expired != null) {
-            abandonLeader(expired.node(), 0);
+            onRequestFailed(expired.node());
         }
         if (!sendsChanges()) {
             caughtUpMoveId = 0;
@@ -231,6 +233,7 @@ final class CopySender {
         Sent sent = answered.get(answered.size() - 1);
         if (!reply.hasCursor()) {
             abandonLeader(sent.node(), reply.getLeaderNode());
+            stepDownIfCutOff(reply.getLeaderNode());
         } else if (reply.getAccepted() && !sent.isProbe()) {
             // An accepted batch implies all earlier ones.
             answered.forEach(this::onAcceptance);
@@ -245,7 +248,7 @@ final class CopySender {
 
     void onDisconnect(int node) {
         if (requests.anyMatch(sent -> sent.node() == node)) {
-            abandonLeader(node, 0);
+            onRequestFailed(node);
         }
     }
 
@@ -534,13 +537,28 @@ final class CopySender {
         }
     }
 
+    private void onRequestFailed(int node) {
+        silentLeader.recordFailure(node, server.getNowMs());
+        abandonLeader(node, 0);
+    }
+
+    private void stepDownIfCutOff(int recipientLeader) {
+        if (silentLeader.isCutOff(recipientLeader)) {
+            LOG.warn(
+                    "shard={} tries to hand over its leadership, because copy={} cannot reach node={}, which leads shard={}",
+                    state.getShard(), copy.getId(), recipientLeader, getRecipient());
+            silentLeader.clearFailures();
+            replica.stepDownSuspendingPreference();
+        }
+    }
+
     private void abandonLeader(int node, int hintedLeader) {
         discardInFlight();
         server.directory().correctLeader(getRecipient(), node, hintedLeader);
         probeNeeded = true;
         long nowMs = server.getNowMs();
         boolean hasNewLeader = hintedLeader != 0 && hintedLeader != node;
-        if (!hasNewLeader) {
+        if (!hasNewLeader || silentLeader.isSilent(hintedLeader)) {
             recipientWait = CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_UNREACHABLE;
         }
         retryTimeMs = hasNewLeader && nowMs - REFUSAL_BACKOFF_MS >= retryTimeMs ? nowMs : nowMs + REFUSAL_BACKOFF_MS;

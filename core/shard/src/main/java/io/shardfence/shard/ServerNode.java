@@ -156,7 +156,7 @@ public final class ServerNode implements Endpoint {
             case ADMIN_REQUEST -> onAdminRequest(peer, message.getAdminRequest());
             case DIRECTIVE -> onDirective(message.getDirective());
             case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
-            case COPY_REPLY -> onCopyReply(message.getCopyReply());
+            case COPY_REPLY -> onCopyReply(peer, message.getCopyReply());
             case TABLE_REQUEST ->
                 deliverToShard(
                         message.getTableRequest().getShard(),
@@ -246,7 +246,8 @@ public final class ServerNode implements Endpoint {
         }
     }
 
-    private void onCopyReply(CopyReply reply) {
+    private void onCopyReply(int peer, CopyReply reply) {
+        server.directory().recordCopyReply(peer, server.getNowMs());
         ShardReplica shard = shards.find(reply.getDonor());
         if (shard != null) {
             shard.onCopyReply(reply);

@@ -9,6 +9,7 @@ import java.util.Map;
 /** The newest topology, and a guess at each shard's leader. */
 final class ShardDirectory {
     private final Map<Integer, Integer> leaders = new LinkedHashMap<>();
+    private final Map<Integer, Long> lastCopyReplyTimesMs = new LinkedHashMap<>();
     private Topology topology;
     private List<Integer> coordinators;
 
@@ -32,6 +33,14 @@ final class ShardDirectory {
 
     List<Integer> getReplicas(int shard) {
         return shard < topology.getShardsCount() ? topology.getShards(shard).getReplicasList() : List.of();
+    }
+
+    void recordCopyReply(int node, long nowMs) {
+        lastCopyReplyTimesMs.put(node, nowMs);
+    }
+
+    long getLastCopyReplyMs(int node) {
+        return lastCopyReplyTimesMs.getOrDefault(node, Long.MIN_VALUE);
     }
 
     /** Returns 0 if the shard is not in the topology yet. */

@@ -91,6 +91,11 @@ final class ScriptedReplica implements Replica {
     }
 
     @Override
+    public void stepDownSuspendingPreference() {
+        stepDown();
+    }
+
+    @Override
     public boolean stepDown() {
         return false;
     }

@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -124,6 +125,32 @@ class PartialPartitionTest {
 
         checkProgress();
         assertThat(getTerm()).as("the term after cutting %s", cuts).isLessThanOrEqualTo(term + 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void reshardEndsWhileItsShardsLeadersCannotReachEachOther(int serverCount) {
+        simulation = new Simulation(1, ClusterShape.createStopped(serverCount, 2, 16, 1, 8), RuleSet.PRODUCTION, 200);
+        cluster = simulation.getCluster();
+        simulation.startCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        cluster.getScheduler().runFor(40_000);
+        int donorLeader = cluster.findShardLeader(0).orElseThrow().getId();
+        int recipientLeader = cluster.findShardLeader(1).orElseThrow().getId();
+        assertThat(donorLeader).isNotEqualTo(recipientLeader);
+        cutLinks(List.of(donorLeader), List.of(recipientLeader), Direction.BOTH);
+
+        simulation.requireOutcome(Commands.createReshard("job", "0%..100%", 1), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+
+        cluster.getScheduler().runFor(2_500);
+        assertThat(simulation.readJob("job").getWaitingFor()).contains("cannot reach");
+        simulation.waitUntil("the reshard commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        cluster.getScheduler().runFor(OBSERVATION_MS);
+        assertThat(cluster.findShardLeader(0).orElseThrow().getId()).as("a longer copy could go on").isNotEqualTo(donorLeader);
+        cluster.getScheduler().runFor(60_000);
+        assertThat(cluster.findShardLeader(0).orElseThrow().getId()).isEqualTo(donorLeader);
+        simulation.checkHistory();
     }
 
     static IntStream listSeeds() {
