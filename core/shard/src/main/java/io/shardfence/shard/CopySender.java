@@ -61,7 +61,6 @@ final class CopySender {
     /** Releases the reservation of the batch that is being built. */
     private @Nullable Runnable buildRelease;
 
-    private @Nullable RecentChanges recentChanges;
     private boolean probeNeeded;
     private boolean awaitsReadConfirmation;
     /** The recipient holds changes that the donor has lost. */
@@ -133,7 +132,7 @@ final class CopySender {
     }
 
     boolean isCaughtUp() {
-        return sendsChanges() && caughtUpMoveId == copy.getMoveId();
+        return copy.sendsChanges() && caughtUpMoveId == copy.getMoveId();
     }
 
     /** Adds what only the donor's leader knows. */
@@ -148,7 +147,7 @@ final class CopySender {
                 .setWaitReason(reason)
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
-                        && (requests.isEmpty() ? !source.isComplete(cursor) || !sendsChanges() : isScanningTables()));
+                        && (requests.isEmpty() ? !source.isComplete(cursor) || !copy.sendsChanges() : isScanningTables()));
         if (diverged) {
             line.setState(CopyState.COPY_STATE_MISMATCH);
         } else if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
@@ -158,6 +157,7 @@ final class CopySender {
 
     /** Returns by how much a write of {@code byteCount} bytes to {@code key} may increase the backlog. */
     int getWriteCost(ByteString key, int byteCount) {
+        RecentChanges recentChanges = copy.getRecentChanges();
         return recentChanges == null || !acceptedCursor.getScanComplete()
                 ? 0
                 : Math.max(0, byteCount - recentChanges.getListedBytes(key));
@@ -190,7 +190,7 @@ final class CopySender {
         if (expired != null) {
             onRequestFailed(expired.node());
         }
-        if (!sendsChanges()) {
+        if (!copy.sendsChanges()) {
             caughtUpMoveId = 0;
             writeCredit.resetBalance();
         } else if (writeCredit.isExhausted()
@@ -199,8 +199,6 @@ final class CopySender {
             // Duplicates and refused writes have used the credit, and no batch will follow that earns it back.
             writeCredit.resetBalance();
         }
-        recentChanges =
-                source.setCachingChanges(sendsChanges(), server.copyScheduler().getRecentChangesBudget());
         if (!canSend()) {
             return;
         }
@@ -254,7 +252,6 @@ final class CopySender {
 
     void close() {
         discardInFlight();
-        source.setCachingChanges(false, server.copyScheduler().getRecentChangesBudget());
     }
 
     private State getState() {
@@ -273,7 +270,7 @@ final class CopySender {
         } else if (!cursor.getScanComplete()) {
             return State.SCANNING_ROWS;
         }
-        return sendsChanges() ? State.CATCHING_UP : State.CATCH_UP_DEFERRED;
+        return copy.sendsChanges() ? State.CATCHING_UP : State.CATCH_UP_DEFERRED;
     }
 
     private void sendProbe() {
@@ -312,10 +309,6 @@ final class CopySender {
 
     private boolean isActive() {
         return copy.getMoveId() != 0 && copy.getState() != CopyState.COPY_STATE_APPLIED;
-    }
-
-    private boolean sendsChanges() {
-        return isActive() && (copy.isFrozen() || !copy.getDirective().getCatchUpDeferred());
     }
 
     private boolean isScanningTables() {
@@ -412,7 +405,8 @@ final class CopySender {
                 retryTimeMs = server.getNowMs() + (exporterNode == 0 ? DISK_FULL_BACKOFF_MS : 0);
             } else {
                 cursor = batch.getTo();
-                source.recordSent(cursor);
+                // A new leader's first batch is a guess, which must not evict the changes that the recipient lacks.
+                source.recordSent(acceptedCursor.getScanComplete() ? cursor : acceptedCursor);
                 boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
                 sendRequest(CopyRequest.newBuilder().setBatch(batch).setExporterNode(exporterNode), complete, release);
             }
@@ -527,11 +521,12 @@ final class CopySender {
             onReportChange.run();
         }
         acceptedCursor = accepted;
+        source.recordSent(accepted);
     }
 
     private void markCaughtUp() {
         writeCredit.resetBalance();
-        if (sendsChanges() && !isCaughtUp()) {
+        if (copy.sendsChanges() && !isCaughtUp()) {
             caughtUpMoveId = copy.getMoveId();
             onReportChange.run();
         }

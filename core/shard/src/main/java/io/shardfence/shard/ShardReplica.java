@@ -84,6 +84,7 @@ final class ShardReplica implements StateMachine {
         scrubReader = new ScrubReader(server, state);
         scrubDriver = new ScrubDriver(server, state, replica, proposals, scrubReader);
         state.setDamageListener(this::markDamaged);
+        state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
     }
 
     @Override
@@ -137,6 +138,9 @@ final class ShardReplica implements StateMachine {
         };
         if (accepted && entry.hasWrites()) {
             cuts.recordWrite(index);
+        }
+        if (entry.hasDirective()) {
+            state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
         }
         scrubReader.onEntryApplied(index, entry);
         queries.onEntryApplied(index, entry);
@@ -195,6 +199,7 @@ final class ShardReplica implements StateMachine {
         preparation = null;
         abortStoreReads();
         incomingCopies.close();
+        state.releaseChangeCaches();
         onClose.run();
     }
 

@@ -116,6 +116,7 @@ class CopySenderTest {
 
     private CopySender startSender(MovePhase phase) {
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, phase));
+        donor.state.updateChangeCaches(server.context.copyScheduler().getRecentChangesBudget());
         CopySender sender = new CopySender(
                 server.context,
                 donor.state,

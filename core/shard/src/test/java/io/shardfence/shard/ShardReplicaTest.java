@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.shard.state.ShardState;
+import io.shardfence.shard.state.CopySource;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyCursor;
@@ -132,6 +134,31 @@ class ShardReplicaTest {
         }
 
         assertThat(admittedCount).isEqualTo(6);
+    }
+
+    @Test
+    void newLeaderSendsTheLastChangesWithoutAPassOverAllChangedKeys() {
+        startCaughtUpCopy();
+        ShardEntry.Builder entry = ShardEntry.newBuilder();
+        int changeCount = 10_000;
+        for (int index = 0; index < changeCount; index++) {
+            entry.getWritesBuilder().addOperationsBuilder().setKind(OperationKind.OPERATION_KIND_SET)
+                    .setSession(1).setSequence(index).setKey(ByteString.copyFromUtf8("key" + index));
+        }
+        replica.propose(entry.build().toByteString(), null);
+        setLeading(false);
+        replica.commitProposals(shard);
+        setLeading(true);
+
+        CopyCursor cursor = CopyCursor.newBuilder().setScanComplete(true).setChangeCount(changeCount - 1)
+                .setLastChange(getLastChange()).build();
+        CopyRequest first = takeCopyRequest();
+        server.drainMessages(Envelope::hasCopyRequest);
+        shard.onCopyReply(createCopyReply(first, cursor).build());
+
+        CopyBatch batch = takeCopyRequest().getBatch();
+        assertThat(batch.getTo().getChangeCount()).isEqualTo(changeCount);
+        assertThat(batch.getRowsCount()).isOne();
     }
 
     @Test
@@ -297,6 +324,11 @@ class ShardReplicaTest {
         shard.onDirective(createDirective(2).addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY)).build());
         replica.commitProposals(shard);
         acceptCopyRequest();
+    }
+
+    private ShardEntryId getLastChange() {
+        ShardState state = shard.getView().state();
+        return new CopySource(state, state.getCopies().findById(1), new byte[0], 0).buildPrepare().getLastChange();
     }
 
     private void acceptCopyRequest() {

@@ -40,7 +40,7 @@ public final class Copy {
     int lastChangeBytes;
     /** Local, and only for estimates: by how much writes have made the chunks grow. */
     long growthBytes;
-    /** Local: present while this replica sends the copy's changes. */
+    /** Local: present while the donor sends the copy's changes, on followers too. */
     @Nullable
     RecentChanges recentChanges;
 
@@ -126,6 +126,25 @@ public final class Copy {
                                 row.getKey(),
                                 cursor.getScanCursor().getPosition(),
                                 cursor.getScanCursor().getKey()));
+    }
+
+    /** Returns whether this is a donor's copy with an open move, whose catch-up is not deferred. */
+    public boolean sendsChanges() {
+        return outgoing
+                && getMoveId() != 0
+                && state != CopyState.COPY_STATE_APPLIED
+                && (isFrozen() || !directive.getCatchUpDeferred());
+    }
+
+    public @Nullable RecentChanges getRecentChanges() {
+        return recentChanges;
+    }
+
+    void releaseRecentChanges() {
+        if (recentChanges != null) {
+            recentChanges.removeBelow(Long.MAX_VALUE);
+            recentChanges = null;
+        }
     }
 
     StoredCopy toStored() {

@@ -82,17 +82,6 @@ public final class CopySource {
                 && (cursor.hasScanCursor() ? cursor.getUsesTables() : copy.byteCount >= minTableCopyBytes);
     }
 
-    /** Starts or ends the caching of changed keys, and returns the cache. */
-    public @Nullable RecentChanges setCachingChanges(boolean enabled, RecentChangesBudget budget) {
-        if (!enabled && copy.recentChanges != null) {
-            copy.recentChanges.removeBelow(Long.MAX_VALUE);
-            copy.recentChanges = null;
-        } else if (enabled && copy.recentChanges == null) {
-            copy.recentChanges = new RecentChanges(copy.changeCount, state.rules.getMaxRecentChangeCount(), budget);
-        }
-        return copy.recentChanges;
-    }
-
     /** Estimates the bytes of the rows that the scan has passed at {@code cursor}, counting whole chunks. */
     public long estimateScannedBytes(CopyCursor cursor) {
         int end = getScannedChunkEnd(cursor);

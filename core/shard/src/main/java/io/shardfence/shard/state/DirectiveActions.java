@@ -172,6 +172,7 @@ public final class DirectiveActions {
     private void endCopy(Copy copy) {
         state.copies.releaseChunks(copy);
         state.changedKeys.deleteChanges(copy);
+        copy.releaseRecentChanges();
     }
 
     private void discardRows(Extent extent) {

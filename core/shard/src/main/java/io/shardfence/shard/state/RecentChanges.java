@@ -5,8 +5,9 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 
 /**
- * The keys of an outgoing copy that changed since its last batch, in the order of their last change. This is a leader's
- * cache of the stored changed keys, with which the last batch before a cutover costs no scan.
+ * The keys of an outgoing copy that changed since its last batch, in the order of their last change. This is a cache
+ * of the stored changed keys, with which the last batch before a cutover costs no scan. A follower knows of no batch, and
+ * keeps the newest keys, so that it needs no scan either when it comes to lead.
  */
 public final class RecentChanges {
     /** What a listed key takes on the heap beyond its bytes. */

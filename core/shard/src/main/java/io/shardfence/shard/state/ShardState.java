@@ -119,6 +119,21 @@ public final class ShardState {
         damageListener = listener;
     }
 
+    /** Caches the changed keys of exactly those copies that send them. Must follow the opening and each directive. */
+    public void updateChangeCaches(RecentChangesBudget budget) {
+        for (Copy copy : copies.getAll()) {
+            if (!copy.sendsChanges()) {
+                copy.releaseRecentChanges();
+            } else if (copy.recentChanges == null) {
+                copy.recentChanges = new RecentChanges(copy.changeCount, rules.getMaxRecentChangeCount(), budget);
+            }
+        }
+    }
+
+    public void releaseChangeCaches() {
+        copies.getAll().forEach(Copy::releaseRecentChanges);
+    }
+
     public int getShard() {
         return shard;
     }

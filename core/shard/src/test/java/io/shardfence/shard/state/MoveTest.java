@@ -125,7 +125,9 @@ class MoveTest {
     void catchingUpSendsEachChangedKeyOnce(boolean cachesChanges) {
         directBoth(1, MOVE_PHASE_COPY);
         recipient.catchUp(1, donor);
-        donor.createSource(1).setCachingChanges(cachesChanges, new RecentChangesBudget());
+        if (cachesChanges) {
+            donor.state.updateChangeCaches(new RecentChangesBudget());
+        }
         for (int index = 0; index < 1_000; index++) {
             donor.writeRow(createWrite(10 + index, "key" + index % 5, "value" + index));
         }
