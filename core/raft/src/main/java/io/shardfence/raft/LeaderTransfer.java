@@ -77,8 +77,7 @@ final class LeaderTransfer {
             signalDue = false;
             host.hitProbe(RaftProbe.LEADER_TRANSFERRED);
             // The lane of the appends, so that the target knows its leader when the signal arrives.
-            group.send(
-                    target, group.getAppendLane(), group.createMessage().setSignal(signal));
+            group.send(target, group.getAppendLane(), group.createMessage().setSignal(signal));
         }
     }
 
@@ -134,7 +133,10 @@ final class LeaderTransfer {
                 && !host.slowness.isSlow(node)
                 && !host.peers.isLessWarmedUp(node, host.nodeId)
                 && host.peers.getEligibleDurationMs(node) >= PREFERENCE_DELAY_MS
-                && host.getNowMs() - leader.startTimeMs >= (group.getTerm() == group.preferenceSuspendedTerm ? PREFERENCE_SUSPENSION_MS : PREFERENCE_DELAY_MS);
+                && host.getNowMs() - leader.startTimeMs
+                        >= (group.getTerm() == group.preferenceSuspendedTerm
+                                ? PREFERENCE_SUSPENSION_MS
+                                : PREFERENCE_DELAY_MS);
     }
 
     private boolean hasDiskSpace(int node) {

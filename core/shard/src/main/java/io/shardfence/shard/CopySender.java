@@ -147,7 +147,9 @@ final class CopySender {
                 .setWaitReason(reason)
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
-                        && (requests.isEmpty() ? !source.isComplete(cursor) || !copy.sendsChanges() : isScanningTables()));
+                        && (requests.isEmpty()
+                                ? !source.isComplete(cursor) || !copy.sendsChanges()
+                                : isScanningTables()));
         if (diverged) {
             line.setState(CopyState.COPY_STATE_MISMATCH);
         } else if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
@@ -541,7 +543,10 @@ final class CopySender {
         if (silentLeader.isCutOff(recipientLeader)) {
             LOG.warn(
                     "shard={} tries to hand over its leadership, because copy={} cannot reach node={}, which leads shard={}",
-                    state.getShard(), copy.getId(), recipientLeader, getRecipient());
+                    state.getShard(),
+                    copy.getId(),
+                    recipientLeader,
+                    getRecipient());
             silentLeader.clearFailures();
             replica.stepDownSuspendingPreference();
         }

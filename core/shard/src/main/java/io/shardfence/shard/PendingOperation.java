@@ -12,7 +12,9 @@ record PendingOperation(int peer, Operation operation, long arrivalMs, long conf
 
     /** Returns this write with the bytes that its admission has taken from a {@link WriteCredit}. */
     PendingOperation withCreditBytes(int byteCount) {
-        return byteCount == creditBytes ? this : new PendingOperation(peer, operation, arrivalMs, confirmedTime, byteCount);
+        return byteCount == creditBytes
+                ? this
+                : new PendingOperation(peer, operation, arrivalMs, confirmedTime, byteCount);
     }
 
     WriteId getId() {

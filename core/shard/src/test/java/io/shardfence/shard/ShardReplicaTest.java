@@ -1,17 +1,15 @@
 package io.shardfence.shard;
 
-import io.shardfence.shard.state.ShardState;
-import io.shardfence.shard.state.CopySource;
-import io.shardfence.protocol.wire.CopyRequest;
-import io.shardfence.protocol.wire.CopyReply;
-import io.shardfence.protocol.wire.CopyCursor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.CopyReply;
+import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Directive;
@@ -25,8 +23,10 @@ import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ScriptedShard;
+import io.shardfence.shard.state.ShardState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -102,11 +102,13 @@ class ShardReplicaTest {
     @Test
     void duplicateWritesDoNotBlockACopyThatHasCaughtUp() {
         startCaughtUpCopy();
-        assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES)).isTrue();
+        assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES))
+                .isTrue();
         acceptCopyRequest();
 
         for (int count = 0; count < 20; count++) {
-            assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES)).isTrue();
+            assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES))
+                    .isTrue();
         }
     }
 
@@ -116,7 +118,8 @@ class ShardReplicaTest {
         assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", 1)).isTrue();
 
         for (int sequence = 2; sequence < 30; sequence++) {
-            assertThat(tryWrite(sequence, OperationKind.OPERATION_KIND_SET_IF_ABSENT, "key", LARGE_VALUE_BYTES)).isTrue();
+            assertThat(tryWrite(sequence, OperationKind.OPERATION_KIND_SET_IF_ABSENT, "key", LARGE_VALUE_BYTES))
+                    .isTrue();
         }
     }
 
@@ -129,7 +132,8 @@ class ShardReplicaTest {
             sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + index, 1);
         }
 
-        while (admittedCount < 20 && sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + admittedCount, LARGE_VALUE_BYTES)) {
+        while (admittedCount < 20
+                && sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + admittedCount, LARGE_VALUE_BYTES)) {
             admittedCount++;
         }
 
@@ -142,16 +146,23 @@ class ShardReplicaTest {
         ShardEntry.Builder entry = ShardEntry.newBuilder();
         int changeCount = 10_000;
         for (int index = 0; index < changeCount; index++) {
-            entry.getWritesBuilder().addOperationsBuilder().setKind(OperationKind.OPERATION_KIND_SET)
-                    .setSession(1).setSequence(index).setKey(ByteString.copyFromUtf8("key" + index));
+            entry.getWritesBuilder()
+                    .addOperationsBuilder()
+                    .setKind(OperationKind.OPERATION_KIND_SET)
+                    .setSession(1)
+                    .setSequence(index)
+                    .setKey(ByteString.copyFromUtf8("key" + index));
         }
         replica.propose(entry.build().toByteString(), null);
         setLeading(false);
         replica.commitProposals(shard);
         setLeading(true);
 
-        CopyCursor cursor = CopyCursor.newBuilder().setScanComplete(true).setChangeCount(changeCount - 1)
-                .setLastChange(getLastChange()).build();
+        CopyCursor cursor = CopyCursor.newBuilder()
+                .setScanComplete(true)
+                .setChangeCount(changeCount - 1)
+                .setLastChange(getLastChange())
+                .build();
         CopyRequest first = takeCopyRequest();
         server.drainMessages(Envelope::hasCopyRequest);
         shard.onCopyReply(createCopyReply(first, cursor).build());
@@ -321,19 +332,25 @@ class ShardReplicaTest {
     }
 
     private void startCaughtUpCopy() {
-        shard.onDirective(createDirective(2).addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY)).build());
+        shard.onDirective(createDirective(2)
+                .addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY))
+                .build());
         replica.commitProposals(shard);
         acceptCopyRequest();
     }
 
     private ShardEntryId getLastChange() {
         ShardState state = shard.getView().state();
-        return new CopySource(state, state.getCopies().findById(1), new byte[0], 0).buildPrepare().getLastChange();
+        return new CopySource(state, state.getCopies().findById(1), new byte[0], 0)
+                .buildPrepare()
+                .getLastChange();
     }
 
     private void acceptCopyRequest() {
         CopyRequest request = takeCopyRequest();
-        shard.onCopyReply(createCopyReply(request, request.getBatch().getTo()).setAccepted(true).build());
+        shard.onCopyReply(createCopyReply(request, request.getBatch().getTo())
+                .setAccepted(true)
+                .build());
     }
 
     private CopyRequest takeCopyRequest() {
@@ -343,7 +360,10 @@ class ShardReplicaTest {
     }
 
     private static CopyReply.Builder createCopyReply(CopyRequest request, CopyCursor cursor) {
-        return CopyReply.newBuilder().setCopyId(1).setRequestId(request.getRequestId()).setCursor(cursor);
+        return CopyReply.newBuilder()
+                .setCopyId(1)
+                .setRequestId(request.getRequestId())
+                .setCursor(cursor);
     }
 
     /** As {@link #sendWrite}, after a tick, on which the copy may send a batch. */
@@ -354,13 +374,15 @@ class ShardReplicaTest {
 
     /** Returns whether the write entered the log without waiting. */
     private boolean sendWrite(long sequence, OperationKind kind, String key, int valueBytes) {
-        server.sendOperation(shard, Operation.newBuilder()
-                .setKind(kind)
-                .setSession(1)
-                .setSequence(sequence)
-                .setKey(ByteString.copyFromUtf8(key))
-                .setValue(ByteString.copyFrom(new byte[valueBytes]))
-                .build());
+        server.sendOperation(
+                shard,
+                Operation.newBuilder()
+                        .setKind(kind)
+                        .setSession(1)
+                        .setSequence(sequence)
+                        .setKey(ByteString.copyFromUtf8(key))
+                        .setValue(ByteString.copyFrom(new byte[valueBytes]))
+                        .build());
         server.scheduler.runFor(1);
         boolean isProposed = !replica.proposals.isEmpty();
         replica.commitProposals(shard);

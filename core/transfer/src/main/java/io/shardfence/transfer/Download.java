@@ -147,7 +147,8 @@ final class Download {
         if (fetch.waitReason == Fetch.WaitReason.NETWORK) {
             leaveBusySource();
         }
-        if (nowMs - Math.max(lastProgressMs, lastRateLimitedMs) >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
+        if (nowMs - Math.max(lastProgressMs, lastRateLimitedMs)
+                >= (sources.areAllMissing() ? getGraceMs() : GIVE_UP_MS)) {
             downloads.remove(id);
             fetch.reportUnavailable();
             return;

@@ -1,6 +1,5 @@
 package io.shardfence.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that never heal, but leave every group a quorum and some path between the coordinators and each shard. */
 class PartialPartitionTest {
@@ -145,9 +145,12 @@ class PartialPartitionTest {
 
         cluster.getScheduler().runFor(2_500);
         assertThat(simulation.readJob("job").getWaitingFor()).contains("cannot reach");
-        simulation.waitUntil("the reshard commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        simulation.waitUntil(
+                "the reshard commits", () -> simulation.getCommittedState().getMapVersion() > 0);
         cluster.getScheduler().runFor(OBSERVATION_MS);
-        assertThat(cluster.findShardLeader(0).orElseThrow().getId()).as("a longer copy could go on").isNotEqualTo(donorLeader);
+        assertThat(cluster.findShardLeader(0).orElseThrow().getId())
+                .as("a longer copy could go on")
+                .isNotEqualTo(donorLeader);
         cluster.getScheduler().runFor(60_000);
         assertThat(cluster.findShardLeader(0).orElseThrow().getId()).isEqualTo(donorLeader);
         simulation.checkHistory();

@@ -54,7 +54,8 @@ class KeptCopiesTest {
 
     @Test
     void drainRunsBesideTheBalancersKeptCopiesOutsideTheDailyWindows() {
-        CoordinatorCluster large = new CoordinatorCluster(Specs.createSpec(3, 1_200, 0, 600).setMaxConcurrentMoves(300));
+        CoordinatorCluster large =
+                new CoordinatorCluster(Specs.createSpec(3, 1_200, 0, 600).setMaxConcurrentMoves(300));
         large.shards.prepares = false;
         large.releaseInitialHold();
         large.waitUntil(() -> large.shards.getFrozenMoves(0).size() == 256);
