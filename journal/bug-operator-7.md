@@ -8,8 +8,8 @@
 
 **Fix.** The manual now salvages every shard into an empty cluster, and takes only the lost ranges from the backup.
 
-That step had a bug of its own. `salvage` printed a range with an inclusive end, but `export --range` excludes its end. The last lost position is that of
-a row, so that row was in neither file. Ranges now have the syntax of `export`.
+That step had a bug of its own. `salvage` printed a range with an inclusive end, but `export --range` excludes its end. By reading, a row at the last lost position
+was in neither file, and a range of one position was refused. The damage in `DamagedFileTest` does not hit that case. Ranges now have the syntax of `export`.
 
 Rejected: ranges in the file, within which `import --overwrite` would delete. That makes a command destructive that has never deleted, also on a live cluster, and
 the other shards would still need salvaging. So the old steps still give the old result.
@@ -17,3 +17,4 @@ the other shards would still need salvaging. So the old steps still give the old
 **Cost.** The recovery reads and imports every shard, which is slower than a restore.
 
 **Tests.** `SalvageRecoveryTest` imports all files into an empty cluster. `DamagedFileTest` exports the lost range from a backup, and requires every row.
+`SalvageCommandTest` covers the ends of ranges.

@@ -185,7 +185,7 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     /** Uses the syntax of {@code export --range}, which excludes the end. */
-    private static List<String> formatRanges(List<PositionRange> ranges) {
+    static List<String> formatRanges(List<PositionRange> ranges) {
         return ranges.stream()
                 .map(range -> Positions.formatHex(range.getStart()) + ".."
                         + (range.getEnd() == -1 ? "100%" : Positions.formatHex(range.getEnd() + 1)))
