@@ -109,7 +109,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns a view with another timeout. It shares this client's connections, so closing either closes both. */
     public AdminClient withTimeout(Duration newTimeout) {
-        return new AdminClient(connector, executor, coordinators, newTimeout);
+        return new AdminClient(connector, executor, coordinators, Timeouts.clampTimeout(newTimeout));
     }
 
     /** Places the default hold and drains. */

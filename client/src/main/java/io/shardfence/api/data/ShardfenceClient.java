@@ -1,5 +1,7 @@
 package io.shardfence.api.data;
 
+import static io.shardfence.api.admin.Timeouts.clampTimeout;
+
 import com.google.protobuf.ByteString;
 import io.shardfence.api.data.RequestTracker.Failure;
 import io.shardfence.client.DataResult;
@@ -71,10 +73,10 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** {@code timeout} bounds each request, retries included. */
     public static ShardfenceClient connect(ClusterFile file, Duration timeout) {
-        if (timeout.toMillis() < 1) {
+        if (clampTimeout(timeout).toMillis() < 1) {
             throw new IllegalArgumentException("timeout must be at least 1 ms, but is " + timeout);
         }
-        return new ShardfenceClient(file, timeout.toMillis(), 0);
+        return new ShardfenceClient(file, clampTimeout(timeout).toMillis(), 0);
     }
 
     /** Opens another client, which the shards serve only during the restore whose token is {@code restoreToken}. */
@@ -83,7 +85,7 @@ public final class ShardfenceClient implements AutoCloseable {
     }
 
     public static ShardfenceClient connectForRestore(ClusterFile file, Duration timeout, long restoreToken) {
-        return new ShardfenceClient(file, timeout.toMillis(), restoreToken);
+        return new ShardfenceClient(file, clampTimeout(timeout).toMillis(), restoreToken);
     }
 
     public CompletableFuture<Optional<byte[]>> get(byte[] key) {
@@ -159,7 +161,8 @@ public final class ShardfenceClient implements AutoCloseable {
                 runtime,
                 request.getSerializedSize(),
                 failure -> ClusterClient.createRetryableReply(request, failure.reason()),
-                callback -> client.sendAdminRequest(request, timeout.toMillis(), callback));
+                callback ->
+                        client.sendAdminRequest(request, clampTimeout(timeout).toMillis(), callback));
     }
 
     /**
@@ -194,7 +197,8 @@ public final class ShardfenceClient implements AutoCloseable {
                 runtime,
                 0,
                 ShardfenceClient::createFailedQuery,
-                callback -> client.sendBackupQuery(node, shard, query, timeout.toMillis(), callback));
+                callback -> client.sendBackupQuery(
+                        node, shard, query, clampTimeout(timeout).toMillis(), callback));
     }
 
     private void streamRows(SnapshotSink sink, Consumer<SnapshotSink> starter) {

@@ -65,6 +65,16 @@ class AdminClientTest {
     }
 
     @Test
+    void largestTimeoutDoesNotOverflow() throws IOException {
+        startCoordinator(0, request -> OK);
+
+        assertThat(admin.withTimeout(Duration.ofMillis(Long.MAX_VALUE))
+                        .stop("a")
+                        .getSafeToSnapshot())
+                .isTrue();
+    }
+
+    @Test
     void retriesWithOneIdAndOneInvocation() throws IOException {
         startCoordinator(0, request -> requests.size() < 4 ? NO_LEADER : OK);
 
