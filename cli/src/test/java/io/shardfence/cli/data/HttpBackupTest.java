@@ -3,13 +3,16 @@ package io.shardfence.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -98,6 +101,8 @@ class HttpBackupTest {
                 .isEqualTo(expected);
         restartNodes();
         assertThat(runOperation(source, 200, "/v1/import", fields)).isEqualTo(expected);
+        assertThat(runOperation(source, 200, "/v1/import?file=row.jsonl&overwrite=true", "'id':'import'"))
+                .isEqualTo(expected);
         assertThat(runOperation(source, "coordinator-1", 409, "/v1/import", "'id':'import','file':'row.jsonl'")
                         .toString())
                 .contains("id_conflict");
@@ -127,6 +132,45 @@ class HttpBackupTest {
                         .at("/outcome/status")
                         .asText())
                 .isEqualTo("retryable");
+    }
+
+    @Test
+    void importOfAKilledNodeHasExitedAtTheFinalAnswer() throws Exception {
+        Files.write(
+                directory.resolve("rows.jsonl"),
+                IntStream.range(0, 1_000_000)
+                        .mapToObj(index -> "{\"key\":\"" + index + "\",\"value\":\"v\"}")
+                        .toList());
+        restartNodes();
+        String body = formatBody("'id':'orphan','file':'rows.jsonl','timeout_ms':1");
+        source.sendPost("server-1", "/v1/import", body).expectJson(503);
+        try (ShardfenceClient client =
+                ShardfenceClient.connect(source.getLocalCluster().getClusterFile(), Duration.ofMinutes(1))) {
+            TestCluster.waitUntil(
+                    "the first row is imported",
+                    () -> client.exists(new byte[] {'0'}).get());
+        }
+        long pid = source.sendGet("server-1", "/v1/node")
+                .expectJson(200)
+                .get("pid")
+                .asLong();
+        List<ProcessHandle> commands =
+                ProcessHandle.of(pid).orElseThrow().children().toList();
+        try {
+            source.killNode("server-1");
+            source.startNodesFromShell("export SHARDFENCE_FILE_DIRECTORY='" + directory + "'")
+                    .expectExitCode(0);
+            TestCluster.waitUntil(
+                    "the answer is final",
+                    () -> source.sendPost("server-1", "/v1/import", body).status() != 503);
+
+            // A zombie counts as alive, but has no executable.
+            assertThat(commands)
+                    .isNotEmpty()
+                    .allMatch(command -> command.info().command().isEmpty());
+        } finally {
+            commands.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     private void restartNodes() throws Exception {

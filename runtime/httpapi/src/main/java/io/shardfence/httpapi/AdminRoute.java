@@ -55,11 +55,7 @@ public record AdminRoute(String method, PathTemplate path, List<String> fieldPat
 
     /** Consumes {@code fields}, which no longer include {@code kind}. */
     AdminRequest bindRequest(Map<String, @Nullable Object> fields) {
-        for (String name : requiredFields) {
-            if (fields.get(name) == null || "".equals(fields.get(name))) {
-                throw new InvalidInputException("field '" + name + "' is required");
-            }
-        }
+        RequestFields.requireFields(fields, requiredFields);
         if (changesState()) {
             SelectorFields.requireValues(fields);
         }

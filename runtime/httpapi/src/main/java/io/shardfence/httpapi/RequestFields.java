@@ -18,6 +18,20 @@ public final class RequestFields {
         return fields;
     }
 
+    /** Returns whether {@code value} is the empty string, in the body or in the URL. */
+    public static boolean isEmptyText(@Nullable Object value) {
+        return "".equals(value instanceof ProtoBinder.UrlValue url ? url.text() : value);
+    }
+
+    /** Throws {@link InvalidInputException} if one of {@code names} is absent, null or empty. */
+    public static void requireFields(Map<String, @Nullable Object> fields, List<String> names) {
+        for (String name : names) {
+            if (fields.get(name) == null || isEmptyText(fields.get(name))) {
+                throw new InvalidInputException("field '" + name + "' is required");
+            }
+        }
+    }
+
     private static void addField(Map<String, @Nullable Object> fields, String name, String text) {
         if (fields.put(name, new ProtoBinder.UrlValue(text)) != null) {
             throw new InvalidInputException("field " + InvalidInputException.quoteInput(name) + " is given twice");

@@ -27,7 +27,8 @@ public final class SelectorFields {
         for (String name : NAMES) {
             if (fields.containsKey(name)
                     && (fields.get(name) == null
-                            || ("".equals(fields.get(name)) && !NAMES_WITH_EMPTY_VALUE.contains(name)))) {
+                            || (RequestFields.isEmptyText(fields.get(name))
+                                    && !NAMES_WITH_EMPTY_VALUE.contains(name)))) {
                 throw new InvalidInputException(
                         "field '" + name + "' must not be empty or null; give it a value or omit it");
             }

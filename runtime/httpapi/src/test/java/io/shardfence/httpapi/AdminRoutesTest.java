@@ -99,6 +99,10 @@ class AdminRoutesTest {
                     POST | /v1/start | {"id":"a","stop_id":null}        | 'stop_id' must not be empty
                     POST | /v1/start | {"id":"a","hold":""}             | 'hold' must not be empty
                     POST | /v1/start | {"id":"a","hold":null,"all":true} | 'hold' must not be empty
+                    POST | /v1/start?hold= | {"id":"a"}                 | 'hold' must not be empty
+                    POST | /v1/start?stop_id= | {"id":"a"}              | 'stop_id' must not be empty
+                    POST | /v1/nodes?remove= | {"id":"a","node":{}}     | 'remove' must not be empty
+                    POST | /v1/jobs?shard= | {"id":"a","kind":"drain"}  | 'shard' is required
                     POST | /v1/stop | {"id":"a","hold":""}              | 'hold' must not be empty
                     POST | /v1/nodes | {"id":"a","remove":"s","node":null} | 'node' must not be empty
                     POST | /v1/nodes | {"id":"a","remove":"","node":{}} | 'remove' must not be empty

@@ -14,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Brings the commands that a node executes by itself into the audit log. The coordinators may have no quorum at that
  * time, so each stays in a file until they have recorded it.
  */
-final class AuditOutbox {
+final class AuditOutbox implements CommandOutbox {
     private static final Logger LOG = LoggerFactory.getLogger(AuditOutbox.class);
     private static final String FILE_PREFIX = "unaudited-";
     private static final String FILE_SUFFIX = ".json";
@@ -41,22 +43,24 @@ final class AuditOutbox {
         directory = context.clusterFile().getDataDirectory(context.node());
     }
 
-    /** Sends what an earlier process left. It blocks, so it must not run on the event loop. */
-    void sendSavedCommands() {
+    /** Returns what an earlier process left. It blocks, so it must not run on the event loop. */
+    List<Command> readSavedCommands() {
+        List<Command> commands = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, FILE_PREFIX + "*" + FILE_SUFFIX)) {
             for (Path path : paths) {
                 Command command = ProtoBinder.LENIENT
                         .bindFields(Json.parseObject(Files.readAllBytes(path)), Command.newBuilder())
                         .build();
-                context.runtime().execute(() -> sendCommand(command, () -> {}));
+                commands.add(command);
             }
+            return commands;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Completes once {@code command} is durable, or cannot be: a full disk must not prevent a recovery. */
-    CompletableFuture<Void> saveCommand(Command command) {
+    @Override
+    public CompletableFuture<Void> saveCommand(Command command) {
         return CompletableFuture.runAsync(
                         () -> DurableFiles.replaceFile(getPath(command), Json.formatText(command)), fileExecutor)
                 .exceptionally(failure -> {
@@ -71,13 +75,18 @@ final class AuditOutbox {
     /** Retries until the coordinators have answered. It runs on the event loop. */
     void sendCommand(Command command, Runnable onRecorded) {
         sendUntilAnswered(AdminRequest.newBuilder().setCommand(command).build(), reply -> {
-            fileExecutor.execute(() -> deleteFile(command));
+            deleteCommand(command);
             onRecorded.run();
         });
     }
 
-    /** Completes with the first reply that is not retryable. It runs on the event loop. */
-    CompletableFuture<AdminReply> sendUntilAnswered(AdminRequest request) {
+    @Override
+    public void deleteCommand(Command command) {
+        fileExecutor.execute(() -> deleteFile(command));
+    }
+
+    @Override
+    public CompletableFuture<AdminReply> sendUntilAnswered(AdminRequest request) {
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         sendUntilAnswered(request, reply::complete);
         return reply;

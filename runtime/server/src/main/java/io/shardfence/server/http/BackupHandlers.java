@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.httpapi.RequestFields;
 import io.shardfence.httpapi.SelectorFields;
 import io.shardfence.protocol.wire.BackupOperationRequest;
 import io.shardfence.protocol.wire.BeginBackupOperationRecord;
@@ -30,6 +31,7 @@ final class BackupHandlers {
     private static final int MAX_RETAINED_COUNT = 100;
 
     private final Path clusterFile;
+    private final Path dataDirectory;
     private final Executor executor;
     private final BackupOperationLog log;
     /** Oldest first. Only the event loop uses it. */
@@ -43,8 +45,9 @@ final class BackupHandlers {
         }
     }
 
-    BackupHandlers(Path clusterFile, Executor executor, BackupOperationLog log) {
+    BackupHandlers(Path clusterFile, Path dataDirectory, Executor executor, BackupOperationLog log) {
         this.clusterFile = clusterFile;
+        this.dataDirectory = dataDirectory;
         this.executor = executor;
         this.log = log;
     }
@@ -70,6 +73,9 @@ final class BackupHandlers {
         BackupProcess process = BackupProcess.create(operation, parsed, fields.keySet());
         Map<String, @Nullable Object> arguments = new TreeMap<>(fields);
         arguments.keySet().removeAll(List.of("id", "timeout_ms"));
+        // An argument has the same digest in the query and in the body.
+        arguments.replaceAll((name, value) ->
+                parsed.getField(BackupOperationRequest.getDescriptor().findFieldByName(name)));
         BeginBackupOperationRecord record = BackupOperationLog.describeOperation(
                 parsed.getId(), operation.getPath().template(), arguments);
         tasksById.values().removeIf(other -> other.response().isDone() && !other.isFinal());
@@ -88,7 +94,8 @@ final class BackupHandlers {
                     log.runOnce(
                             record,
                             AdminHandlers.formatCaller("", request.clientHost()),
-                            () -> CompletableFuture.supplyAsync(() -> process.runCommand(clusterFile), executor)));
+                            () -> CompletableFuture.supplyAsync(
+                                    () -> process.runCommand(clusterFile, dataDirectory), executor)));
             tasksById
                     .values()
                     .removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT
@@ -112,10 +119,6 @@ final class BackupHandlers {
                 throw new InvalidInputException("field '" + name + "' is not one of " + operation.getFields());
             }
         }
-        for (String name : operation.getRequiredFields()) {
-            if (Objects.equals(fields.getOrDefault(name, ""), "")) {
-                throw new InvalidInputException("field '" + name + "' is required");
-            }
-        }
+        RequestFields.requireFields(fields, operation.getRequiredFields());
     }
 }

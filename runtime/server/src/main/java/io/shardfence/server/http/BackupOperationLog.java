@@ -4,18 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupOperationResponse;
 import io.shardfence.protocol.wire.BeginBackupOperationRecord;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.server.node.NodeContext;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
@@ -24,12 +27,30 @@ final class BackupOperationLog {
     /** A command may have 256 KiB. */
     private static final int MAX_RECORDED_BODY_BYTES = 192 << 10;
 
-    private final NodeContext context;
-    private final AuditOutbox outbox;
+    private final int nodeId;
+    private final Executor eventLoop;
+    private final CommandOutbox outbox;
+    /** No operation starts before this is complete, because the recovery would end a new one with a saved id. */
+    private final CompletableFuture<?> recovery;
 
-    BackupOperationLog(NodeContext context, AuditOutbox outbox) {
-        this.context = context;
+    /** Ends the operations of {@code savedCommands}, which an earlier process left, once {@code orphansExited} completes. */
+    BackupOperationLog(
+            int nodeId,
+            Executor eventLoop,
+            CommandOutbox outbox,
+            List<Command> savedCommands,
+            CompletableFuture<?> orphansExited) {
+        this.nodeId = nodeId;
+        this.eventLoop = eventLoop;
         this.outbox = outbox;
+        CompletableFuture<?> previous = orphansExited;
+        // A saved response goes first, or its operation would count as interrupted.
+        for (Command command : savedCommands.stream()
+                .sorted(Comparator.comparing(Command::hasBeginBackupOperation))
+                .toList()) {
+            previous = previous.thenComposeAsync(unused -> recoverCommand(command), eventLoop);
+        }
+        recovery = previous;
     }
 
     static BeginBackupOperationRecord describeOperation(String id, String path, Map<String, ?> sortedArguments) {
@@ -46,18 +67,29 @@ final class BackupOperationLog {
      */
     CompletableFuture<Response> runOnce(
             BeginBackupOperationRecord operation, String caller, Supplier<CompletableFuture<Response>> runner) {
-        String recordId = "backup-operation-" + computeDigest(operation.getId());
         Command begin = Command.newBuilder()
-                .setId(recordId)
+                .setId("backup-operation-" + computeDigest(operation.getId()))
                 .setCaller(caller)
                 .setInvocation(ThreadLocalRandom.current().nextLong())
-                .setBeginBackupOperation(
-                        operation.toBuilder().setNodeId(context.node().id()))
+                .setBeginBackupOperation(operation.toBuilder().setNodeId(nodeId))
                 .build();
-        Command end =
-                Command.newBuilder().setId(recordId + "-end").setCaller(caller).build();
-        return outbox.sendUntilAnswered(
-                        AdminRequest.newBuilder().setCommand(begin).build())
+        // The coordinators may record the command even if this process ends before their reply.
+        return recovery.thenCompose(unused -> outbox.saveCommand(begin))
+                .thenComposeAsync(unused -> beginOperation(begin, runner), eventLoop);
+    }
+
+    private CompletableFuture<?> recoverCommand(Command command) {
+        return command.hasBeginBackupOperation()
+                ? beginOperation(command, () -> CompletableFuture.completedFuture(createInterruptedResponse()))
+                : sendCommand(command).thenRun(() -> outbox.deleteCommand(command));
+    }
+
+    private CompletableFuture<Response> beginOperation(Command begin, Supplier<CompletableFuture<Response>> runner) {
+        Command end = Command.newBuilder()
+                .setId(begin.getId() + "-end")
+                .setCaller(begin.getCaller())
+                .build();
+        return sendCommand(begin)
                 .thenCompose(reply -> {
                     Outcome outcome = Outcomes.getOutcome(reply);
                     if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
@@ -66,13 +98,14 @@ final class BackupOperationLog {
                                 outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT
                                         ? BackupHandlers.ID_CONFLICT_REASON
                                         : outcome.getReason()));
-                    } else if (reply.getCommand().getReplayed()) {
-                        return findResponse(end, outcome.getNodeId());
                     }
-                    // The outbox sends this response after a restart, unless the real one has replaced it.
-                    return outbox.saveCommand(createEnd(end, createInterruptedResponse()))
-                            .thenCompose(unused -> runner.get())
-                            .thenCompose(response -> recordResponse(end, response));
+                    return reply.getCommand().getReplayed()
+                            ? findResponse(end, outcome.getNodeId())
+                            : runner.get().thenCompose(response -> recordResponse(end, response));
+                })
+                .thenApply(response -> {
+                    outbox.deleteCommand(begin);
+                    return response;
                 });
     }
 
@@ -88,33 +121,50 @@ final class BackupOperationLog {
                         "application/json",
                         recorded.getBody().getBytes(UTF_8)));
             }
-            boolean isOnAnotherNode = runningNode != context.node().id()
-                    && context.topology().get().getNodesList().stream().anyMatch(node -> node.getId() == runningNode);
-            if (isOnAnotherNode) {
-                return CompletableFuture.completedFuture(Response.createError(
-                        OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
-                        "the operation runs on the node with id " + runningNode
-                                + ", or that node is down; send the same request again"));
-            }
-            // Its node has gone, or has lost the outbox's file. If a response is still on its way, the first one
-            // counts.
-            return outbox.sendUntilAnswered(AdminRequest.newBuilder()
-                            .setCommand(createEnd(end, createInterruptedResponse()))
-                            .build())
-                    .thenCompose(unused -> findResponse(end, runningNode));
+            return mayBeRunningOn(runningNode).thenCompose(mayBeRunning -> {
+                if (mayBeRunning) {
+                    return CompletableFuture.completedFuture(Response.createError(
+                            OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
+                            "the operation runs on the node with id " + runningNode
+                                    + ", or that node is down; send the same request again"));
+                }
+                // If a response is still on its way, the first one counts.
+                return sendCommand(createEnd(end, createInterruptedResponse()))
+                        .thenCompose(unused -> findResponse(end, runningNode));
+            });
         });
     }
 
+    /** Asks the leader, because a cached topology may predate the addition of {@code runningNode}. */
+    private CompletableFuture<Boolean> mayBeRunningOn(int runningNode) {
+        if (runningNode == nodeId) {
+            return CompletableFuture.completedFuture(false);
+        }
+        AdminRequest.Builder query = AdminRequest.newBuilder();
+        query.getTopologyBuilder().setLinearizable(true);
+        return outbox.sendUntilAnswered(query.build())
+                .thenApply(reply -> !reply.hasTopology()
+                        || reply.getTopology().getNodesList().stream().anyMatch(node -> node.getId() == runningNode));
+    }
+
+    /** Completes with {@code response}, unless another one was recorded first. */
     private CompletableFuture<Response> recordResponse(Command end, Response response) {
         Command command = createEnd(end, response);
-        CompletableFuture<Response> recorded = new CompletableFuture<>();
         return outbox.saveCommand(command)
+                .thenComposeAsync(unused -> sendCommand(command), eventLoop)
                 .thenComposeAsync(
-                        unused -> {
-                            outbox.sendCommand(command, () -> recorded.complete(response));
-                            return recorded;
+                        reply -> {
+                            outbox.deleteCommand(command);
+                            return Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT
+                                    ? findResponse(end, nodeId)
+                                    : CompletableFuture.completedFuture(response);
                         },
-                        context.runtime());
+                        eventLoop);
+    }
+
+    private CompletableFuture<AdminReply> sendCommand(Command command) {
+        return outbox.sendUntilAnswered(
+                AdminRequest.newBuilder().setCommand(command).build());
     }
 
     private static Command createEnd(Command end, Response response) {

@@ -61,7 +61,7 @@ record BackupProcess(List<String> arguments) {
     }
 
     /** Blocks until the command has exited. */
-    Response runCommand(Path clusterFile) {
+    Response runCommand(Path clusterFile, Path dataDirectory) {
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
@@ -69,6 +69,7 @@ record BackupProcess(List<String> arguments) {
                 "-XX:+UseSerialGC",
                 "-Xmn64m",
                 "-Djava.library.path=" + System.getProperty("java.library.path"),
+                "-D" + BackupProcessLock.DIRECTORY_PROPERTY + "=" + dataDirectory,
                 "-cp",
                 System.getProperty("java.class.path"),
                 "io.shardfence.cli.Main"));

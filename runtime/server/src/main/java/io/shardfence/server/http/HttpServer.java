@@ -4,12 +4,16 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.NodeContext;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +48,28 @@ public final class HttpServer implements Listener {
         QueryGates gates = QueryGates.create(
                 context.runtime().getEventLoop(), () -> Executors.newSingleThreadExecutor(threads), limits);
         AuditOutbox outbox = new AuditOutbox(context, Executors.newSingleThreadExecutor(threads));
-        outbox.sendSavedCommands();
+        List<Command> savedBackupCommands = new ArrayList<>();
+        for (Command command : outbox.readSavedCommands()) {
+            if (command.hasBeginBackupOperation() || command.hasEndBackupOperation()) {
+                savedBackupCommands.add(command);
+            } else {
+                context.runtime().execute(() -> outbox.sendCommand(command, () -> {}));
+            }
+        }
+        Path dataDirectory = context.clusterFile().getDataDirectory(context.node());
+        Executor backupExecutor = Executors.newCachedThreadPool(threads);
+        BackupOperationLog backupLog = new BackupOperationLog(
+                context.node().id(),
+                context.runtime(),
+                outbox,
+                savedBackupCommands,
+                CompletableFuture.runAsync(() -> BackupProcessLock.awaitOrphans(dataDirectory), backupExecutor));
         NodeHandlers nodeHandlers = new NodeHandlers(context, outbox);
         List<Route> routes = new ArrayList<>();
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
-        routes.addAll(new BackupHandlers(
-                        context.clusterFile().path(),
-                        Executors.newCachedThreadPool(threads),
-                        new BackupOperationLog(context, outbox))
+        routes.addAll(new BackupHandlers(context.clusterFile().path(), dataDirectory, backupExecutor, backupLog)
                 .createRoutes());
         routes.add(new MetricsHandler(context, gates.small()).createRoute());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
