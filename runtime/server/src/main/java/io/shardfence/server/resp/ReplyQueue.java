@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one connection's replies in the order of their commands, and accounts for them until they are sent. */
 final class ReplyQueue {
+    /** Applies while the socket accepts all output. */
     private static final int MAX_REPLY_COUNT = 4_096;
     /** Replies are encoded only about this far ahead of the socket. */
     private static final int WRITE_BATCH_BYTES = 256 << 10;
@@ -55,8 +56,9 @@ final class ReplyQueue {
         return slot;
     }
 
+    /** A client may send a whole pipeline before it reads, so only the memory budget limits its unread replies. */
     boolean hasCapacity() {
-        return slots.size() < MAX_REPLY_COUNT;
+        return slots.size() < MAX_REPLY_COUNT || (isWriting() && memory.bytes.tryReserveBytes(0));
     }
 
     /** Returns whether every reserved reply has been sent. */

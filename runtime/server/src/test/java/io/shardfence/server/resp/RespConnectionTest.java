@@ -74,16 +74,42 @@ class RespConnectionTest {
     @Test
     void clientThatNeverReadsStopsBeingServed() {
         connection.runCommand("SET", "large", "v".repeat(Limits.MAX_VALUE_BYTES));
-        connection.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void flush(ChannelHandlerContext context) {}
-        });
+        blockOutput();
         connection.runCommand("GET", "large");
         connection.exchangeBytes("GET large\r\n".repeat(100) + "SET last 1\r\n");
 
         assertThat(connection.keyspace.rows).hasSize(1);
         assertThat(connection.channel.config().isAutoRead()).isFalse();
         connection.channel.finishAndReleaseAll();
+    }
+
+    @Test
+    void longPipelineIsReadBeforeItsClientReadsAnyReply() {
+        blockOutput();
+
+        connection.exchangeBytes("GET a\r\n".repeat(100_000) + "SET last 1\r\n");
+
+        assertThat(connection.keyspace.rows).hasSize(1);
+        assertThat(connection.channel.config().isAutoRead()).isTrue();
+        connection.channel.finishAndReleaseAll();
+    }
+
+    @Test
+    void unreadSmallRepliesStayWithinTheConnectionsShareOfTheBudget() {
+        blockOutput();
+
+        while (connection.channel.config().isAutoRead()) {
+            connection.exchangeBytes(encodeCommand("ECHO", "v".repeat(1_000)).repeat(100));
+            assertThat(connection.budget.getUsedBytes()).isLessThan(connection.budget.getLimitBytes() / 5);
+        }
+        connection.channel.finishAndReleaseAll();
+    }
+
+    private void blockOutput() {
+        connection.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
     }
 
     @Test
