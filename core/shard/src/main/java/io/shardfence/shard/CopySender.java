@@ -53,6 +53,7 @@ final class CopySender {
     private final CopyRequests requests;
     private final TokenBucket throttle;
     private final WriteCredit writeCredit;
+    private final SilentLeader silentLeader;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
     private CopyCursor cursor = CopyCursor.getDefaultInstance();
 
@@ -60,7 +61,6 @@ final class CopySender {
     /** Releases the reservation of the batch that is being built. */
     private @Nullable Runnable buildRelease;
 
-    private @Nullable RecentChanges recentChanges;
     private boolean probeNeeded;
     private boolean awaitsReadConfirmation;
     /** The recipient holds changes that the donor has lost. */
@@ -111,6 +111,7 @@ final class CopySender {
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
         this.onReportChange = onReportChange;
         requests = new CopyRequests(server);
+        silentLeader = new SilentLeader(server.directory());
         writeCredit = new WriteCredit((long) MAX_BACKLOG_PAGES * server.rules().getMaxPageBytes());
         // A table file costs too much to be built on a guess.
         probeNeeded = source.needsTable(cursor);
@@ -131,7 +132,7 @@ final class CopySender {
     }
 
     boolean isCaughtUp() {
-        return sendsChanges() && caughtUpMoveId == copy.getMoveId();
+        return copy.sendsChanges() && caughtUpMoveId == copy.getMoveId();
     }
 
     /** Adds what only the donor's leader knows. */
@@ -146,7 +147,9 @@ final class CopySender {
                 .setWaitReason(reason)
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
-                        && (requests.isEmpty() ? !source.isComplete(cursor) || !sendsChanges() : isScanningTables()));
+                        && (requests.isEmpty()
+                                ? !source.isComplete(cursor) || !copy.sendsChanges()
+                                : isScanningTables()));
         if (diverged) {
             line.setState(CopyState.COPY_STATE_MISMATCH);
         } else if (copy.getState() == CopyState.COPY_STATE_COPYING && isCaughtUp()) {
@@ -154,15 +157,29 @@ final class CopySender {
         }
     }
 
+    /** Returns by how much a write of {@code byteCount} bytes to {@code key} may increase the backlog. */
+    int getWriteCost(ByteString key, int byteCount) {
+        RecentChanges recentChanges = copy.getRecentChanges();
+        return recentChanges == null || !acceptedCursor.getScanComplete()
+                ? 0
+                : Math.max(0, byteCount - recentChanges.getListedBytes(key));
+    }
+
+    /** Returns the cost of an admitted write that has changed no row. */
+    void refundWrite(int costBytes) {
+        writeCredit.refundWrite(costBytes);
+    }
+
     /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
     boolean admitWrite(ByteString key, int byteCount) {
-        if (recentChanges == null || !acceptedCursor.getScanComplete() || recentChanges.containsKey(key)) {
+        int costBytes = getWriteCost(key, byteCount);
+        if (costBytes == 0) {
             return true;
         }
         if (isDelayingWrites()) {
             return false;
         }
-        writeCredit.chargeWrite(byteCount);
+        writeCredit.chargeWrite(costBytes);
         if (writeCredit.isOverdrawn()) {
             caughtUpMoveId = 0;
         }
@@ -173,14 +190,17 @@ final class CopySender {
     void advanceCopy() {
         Sent expired = requests.findExpired();
         if (expired != null) {
-            abandonLeader(expired.node(), 0);
+            onRequestFailed(expired.node());
         }
-        if (!sendsChanges()) {
+        if (!copy.sendsChanges()) {
             caughtUpMoveId = 0;
             writeCredit.resetBalance();
+        } else if (writeCredit.isExhausted()
+                && source.isComplete(acceptedCursor)
+                && replica.getUnappliedByteCount() < server.rules().getMaxPageBytes()) {
+            // Duplicates and refused writes have used the credit, and no batch will follow that earns it back.
+            writeCredit.resetBalance();
         }
-        recentChanges =
-                source.setCachingChanges(sendsChanges(), server.copyScheduler().getRecentChangesBudget());
         if (!canSend()) {
             return;
         }
@@ -213,6 +233,7 @@ final class CopySender {
         Sent sent = answered.get(answered.size() - 1);
         if (!reply.hasCursor()) {
             abandonLeader(sent.node(), reply.getLeaderNode());
+            stepDownIfCutOff(reply.getLeaderNode());
         } else if (reply.getAccepted() && !sent.isProbe()) {
             // An accepted batch implies all earlier ones.
             answered.forEach(this::onAcceptance);
@@ -227,13 +248,12 @@ final class CopySender {
 
     void onDisconnect(int node) {
         if (requests.anyMatch(sent -> sent.node() == node)) {
-            abandonLeader(node, 0);
+            onRequestFailed(node);
         }
     }
 
     void close() {
         discardInFlight();
-        source.setCachingChanges(false, server.copyScheduler().getRecentChangesBudget());
     }
 
     private State getState() {
@@ -252,7 +272,7 @@ final class CopySender {
         } else if (!cursor.getScanComplete()) {
             return State.SCANNING_ROWS;
         }
-        return sendsChanges() ? State.CATCHING_UP : State.CATCH_UP_DEFERRED;
+        return copy.sendsChanges() ? State.CATCHING_UP : State.CATCH_UP_DEFERRED;
     }
 
     private void sendProbe() {
@@ -291,10 +311,6 @@ final class CopySender {
 
     private boolean isActive() {
         return copy.getMoveId() != 0 && copy.getState() != CopyState.COPY_STATE_APPLIED;
-    }
-
-    private boolean sendsChanges() {
-        return isActive() && (copy.isFrozen() || !copy.getDirective().getCatchUpDeferred());
     }
 
     private boolean isScanningTables() {
@@ -391,7 +407,8 @@ final class CopySender {
                 retryTimeMs = server.getNowMs() + (exporterNode == 0 ? DISK_FULL_BACKOFF_MS : 0);
             } else {
                 cursor = batch.getTo();
-                source.recordSent(cursor);
+                // A new leader's first batch is a guess, which must not evict the changes that the recipient lacks.
+                source.recordSent(acceptedCursor.getScanComplete() ? cursor : acceptedCursor);
                 boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
                 sendRequest(CopyRequest.newBuilder().setBatch(batch).setExporterNode(exporterNode), complete, release);
             }
@@ -506,13 +523,32 @@ final class CopySender {
             onReportChange.run();
         }
         acceptedCursor = accepted;
+        source.recordSent(accepted);
     }
 
     private void markCaughtUp() {
         writeCredit.resetBalance();
-        if (sendsChanges() && !isCaughtUp()) {
+        if (copy.sendsChanges() && !isCaughtUp()) {
             caughtUpMoveId = copy.getMoveId();
             onReportChange.run();
+        }
+    }
+
+    private void onRequestFailed(int node) {
+        silentLeader.recordFailure(node, server.getNowMs());
+        abandonLeader(node, 0);
+    }
+
+    private void stepDownIfCutOff(int recipientLeader) {
+        if (silentLeader.isCutOff(recipientLeader)) {
+            LOG.warn(
+                    "shard={} tries to hand over its leadership, because copy={} cannot reach node={}, which leads shard={}",
+                    state.getShard(),
+                    copy.getId(),
+                    recipientLeader,
+                    getRecipient());
+            silentLeader.clearFailures();
+            replica.stepDownSuspendingPreference();
         }
     }
 
@@ -522,7 +558,7 @@ final class CopySender {
         probeNeeded = true;
         long nowMs = server.getNowMs();
         boolean hasNewLeader = hintedLeader != 0 && hintedLeader != node;
-        if (!hasNewLeader) {
+        if (!hasNewLeader || silentLeader.isSilent(hintedLeader)) {
             recipientWait = CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_UNREACHABLE;
         }
         retryTimeMs = hasNewLeader && nowMs - REFUSAL_BACKOFF_MS >= retryTimeMs ? nowMs : nowMs + REFUSAL_BACKOFF_MS;

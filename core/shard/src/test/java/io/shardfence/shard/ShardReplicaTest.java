@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.CopyReply;
+import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CutAction;
 import io.shardfence.protocol.wire.DataReply;
 import io.shardfence.protocol.wire.Directive;
@@ -20,14 +23,18 @@ import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ScriptedShard;
+import io.shardfence.shard.state.ShardState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a shard's leader answers around a freeze and a loss of leadership. */
 class ShardReplicaTest {
     private static final int CHUNK_COUNT = 4;
+    /** Six such values exhaust the write credit. */
+    private static final int LARGE_VALUE_BYTES = 100 << 10;
 
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedReplica replica = new ScriptedReplica();
@@ -89,6 +96,80 @@ class ShardReplicaTest {
         assertThat(page.getRowsList()).isEqualTo(batch.getRowsList());
         assertThat(page.getSalvage().getLastPosition()).isEqualTo(-1);
         assertThat(page.getSalvage().getLastRowChangeIndex()).isEqualTo(2);
+    }
+
+    /** Duplicates return OK, so only the copy's lack of a backlog shows that they have changed nothing. */
+    @Test
+    void duplicateWritesDoNotBlockACopyThatHasCaughtUp() {
+        startCaughtUpCopy();
+        assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES))
+                .isTrue();
+        acceptCopyRequest();
+
+        for (int count = 0; count < 20; count++) {
+            assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", LARGE_VALUE_BYTES))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void writesThatChangeNoRowCostNoCreditBesideABacklog() {
+        startCaughtUpCopy();
+        assertThat(tryWrite(1, OperationKind.OPERATION_KIND_SET, "key", 1)).isTrue();
+
+        for (int sequence = 2; sequence < 30; sequence++) {
+            assertThat(tryWrite(sequence, OperationKind.OPERATION_KIND_SET_IF_ABSENT, "key", LARGE_VALUE_BYTES))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void growthOfRowsInTheBacklogCostsCredit() {
+        startCaughtUpCopy();
+        int sequence = 0;
+        int admittedCount = 0;
+        for (int index = 0; index < 20; index++) {
+            sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + index, 1);
+        }
+
+        while (admittedCount < 20
+                && sendWrite(++sequence, OperationKind.OPERATION_KIND_SET, "key" + admittedCount, LARGE_VALUE_BYTES)) {
+            admittedCount++;
+        }
+
+        assertThat(admittedCount).isEqualTo(6);
+    }
+
+    @Test
+    void newLeaderSendsTheLastChangesWithoutAPassOverAllChangedKeys() {
+        startCaughtUpCopy();
+        ShardEntry.Builder entry = ShardEntry.newBuilder();
+        int changeCount = 10_000;
+        for (int index = 0; index < changeCount; index++) {
+            entry.getWritesBuilder()
+                    .addOperationsBuilder()
+                    .setKind(OperationKind.OPERATION_KIND_SET)
+                    .setSession(1)
+                    .setSequence(index)
+                    .setKey(ByteString.copyFromUtf8("key" + index));
+        }
+        replica.propose(entry.build().toByteString(), null);
+        setLeading(false);
+        replica.commitProposals(shard);
+        setLeading(true);
+
+        CopyCursor cursor = CopyCursor.newBuilder()
+                .setScanComplete(true)
+                .setChangeCount(changeCount - 1)
+                .setLastChange(getLastChange())
+                .build();
+        CopyRequest first = takeCopyRequest();
+        server.drainMessages(Envelope::hasCopyRequest);
+        shard.onCopyReply(createCopyReply(first, cursor).build());
+
+        CopyBatch batch = takeCopyRequest().getBatch();
+        assertThat(batch.getTo().getChangeCount()).isEqualTo(changeCount);
+        assertThat(batch.getRowsCount()).isOne();
     }
 
     @Test
@@ -248,6 +329,64 @@ class ShardReplicaTest {
         shard.onQuery(ScriptedServer.PEER, query.build());
         replica.commitProposals(shard);
         return takeQueryReply().getBackup().getCut();
+    }
+
+    private void startCaughtUpCopy() {
+        shard.onDirective(createDirective(2)
+                .addCopies(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY))
+                .build());
+        replica.commitProposals(shard);
+        acceptCopyRequest();
+    }
+
+    private ShardEntryId getLastChange() {
+        ShardState state = shard.getView().state();
+        return new CopySource(state, state.getCopies().findById(1), new byte[0], 0)
+                .buildPrepare()
+                .getLastChange();
+    }
+
+    private void acceptCopyRequest() {
+        CopyRequest request = takeCopyRequest();
+        shard.onCopyReply(createCopyReply(request, request.getBatch().getTo())
+                .setAccepted(true)
+                .build());
+    }
+
+    private CopyRequest takeCopyRequest() {
+        server.scheduler.runFor(100);
+        shard.onTick(server.scheduler.getNowMs());
+        return server.takeMessage(Envelope::hasCopyRequest).getCopyRequest();
+    }
+
+    private static CopyReply.Builder createCopyReply(CopyRequest request, CopyCursor cursor) {
+        return CopyReply.newBuilder()
+                .setCopyId(1)
+                .setRequestId(request.getRequestId())
+                .setCursor(cursor);
+    }
+
+    /** As {@link #sendWrite}, after a tick, on which the copy may send a batch. */
+    private boolean tryWrite(long sequence, OperationKind kind, String key, int valueBytes) {
+        shard.onTick(server.scheduler.getNowMs());
+        return sendWrite(sequence, kind, key, valueBytes);
+    }
+
+    /** Returns whether the write entered the log without waiting. */
+    private boolean sendWrite(long sequence, OperationKind kind, String key, int valueBytes) {
+        server.sendOperation(
+                shard,
+                Operation.newBuilder()
+                        .setKind(kind)
+                        .setSession(1)
+                        .setSequence(sequence)
+                        .setKey(ByteString.copyFromUtf8(key))
+                        .setValue(ByteString.copyFrom(new byte[valueBytes]))
+                        .build());
+        server.scheduler.runFor(1);
+        boolean isProposed = !replica.proposals.isEmpty();
+        replica.commitProposals(shard);
+        return isProposed;
     }
 
     private void completeRead(boolean confirmed) {
