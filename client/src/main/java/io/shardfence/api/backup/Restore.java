@@ -128,8 +128,10 @@ public final class Restore {
         begin.getBeginRestoreBuilder()
                 .setBackup(backup.getDigest())
                 .setSource(source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH)))
-                .setExpectedVersion(expectedVersion)
-                .setStage(stage);
+                .setExpectedVersion(expectedVersion);
+        if (stage != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
+            begin.getBeginRestoreBuilder().setStage(stage);
+        }
         return admin.executeCommand(begin.build()).getOutcome();
     }
 
