@@ -60,7 +60,16 @@ public final class RecoverCommand extends ClusterCommand {
                 result.build(),
                 () -> groups.isEmpty()
                         ? "No reachable node waits for a peer, so nothing was changed."
-                        : "Recovered " + Text.formatCount(result.getRecoveredGroupsCount(), "replica") + ".");
-        return ExitCodes.OK;
+                        : describeResult(result.build()));
+        return result.getRefusedGroupsCount() == 0 ? ExitCodes.OK : ExitCodes.REFUSED;
+    }
+
+    private static String describeResult(RecoverReply result) {
+        String recovered = "Recovered " + Text.formatCount(result.getRecoveredGroupsCount(), "replica") + ".";
+        return result.getRefusedGroupsCount() == 0
+                ? recovered
+                : recovered + " Trusting their disks cannot help "
+                        + Text.formatCount(result.getRefusedGroupsCount(), "replica") + ".\n"
+                        + WaitingGroups.describeGroups(result.getRefusedGroupsList());
     }
 }

@@ -62,6 +62,33 @@ class StoreReplacementTest {
     }
 
     @Test
+    void recoverRefusesToDropTheWritesInDamagedStoresWhichReturnOnceReadable() throws Exception {
+        waitUntilHealthy();
+        cluster.killNode("server-3");
+        TestRows.writeRows(cluster, rows);
+        TestRows.writeRows(cluster, rows);
+        List<String> damagedNodes = List.of("server-1", "server-2");
+        damagedNodes.forEach(cluster::killNode);
+        for (String node : damagedNodes) {
+            FaultyDisk.flipByte(cluster.findLargestFile(node, "log", ".log"), 0);
+        }
+        List.of("server-1", "server-2", "server-3").forEach(cluster.getLocalCluster()::startNode);
+        TestCluster.waitUntil(
+                "every replica names the entries in damaged/",
+                () -> cluster.getAdmin().getStatus().getWaitingGroupsList().stream()
+                                .filter(group -> group.getRemedy().contains("They hold committed entry"))
+                                .count()
+                        == 6);
+
+        cluster.runCli("recover", "--trust-disks").expectExitCode(3);
+
+        for (String node : damagedNodes) {
+            FaultyDisk.flipByte(cluster.findLargestFile(node, "damaged/log", ".log"), 0);
+        }
+        assertAllReplicasAreWhole();
+    }
+
+    @Test
     void badBlockAheadOfTheLogDoesNotBlockIt() throws Exception {
         FaultyDisk disk = new FaultyDisk(cluster);
         cluster.killNode("server-2");

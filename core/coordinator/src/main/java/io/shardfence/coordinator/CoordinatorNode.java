@@ -17,6 +17,7 @@ import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -40,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,11 @@ public final class CoordinatorNode implements Endpoint {
                 },
                 raftOptions);
         handover = new LinkHandover(env, liveness, raftHost);
+    }
+
+    /** It must precede {@link #start}. */
+    public void enableStoreReplacement(DamagedStores stores) {
+        raftHost.enableStoreReplacement(stores, () -> Optional.of(List.of(Groups.COORDINATOR)));
     }
 
     public void start() {

@@ -16,12 +16,31 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
         WaitingGroup.Builder group = WaitingGroup.newBuilder()
                 .setGroup(Groups.formatName(waiting.getGroup()))
                 .setNode(nodeNames.apply(node));
-        if (waiting.getCatchingUp() || waiting.getMissingNodesCount() == 0) {
+        if (waiting.getUnreachedCommitIndex() == 0
+                && (waiting.getCatchingUp() || waiting.getMissingNodesCount() == 0)) {
             return group.setRemedy("none needed: it is catching up").build();
         }
-        waiting.getMissingNodesList().forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
+        // If all peers have answered, only the damaged stores have the missing entries.
+        (waiting.getMissingNodesCount() > 0 ? waiting.getMissingNodesList() : waiting.getDamagedNodesList())
+                .forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
         waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk)));
         return group.setRemedy(describeRemedy(node, waiting)).build();
+    }
+
+    private String describeKeptStores(WaitingReplica waiting, List<Integer> stopped) {
+        String remedy = (stopped.isEmpty() ? "" : "start " + joinNames(stopped) + "; ")
+                + joinNames(waiting.getDamagedNodesList())
+                + " could not read the stores that are now in damaged/ in the data directory. Once they are readable, a node"
+                + " without any other log restarts with them; otherwise stop it, and replace its log/ and state/ by them";
+        if (waiting.getUnreachedCommitIndex() > 0) {
+            return remedy + ". They hold committed entry " + waiting.getUnreachedCommitIndex()
+                    + ", which no running replica has. To give up those acknowledged writes, stop each such node, move"
+                    + " damaged/ out of its data directory, and start it";
+        }
+        return waiting.getTrustResumes()
+                ? remedy + ". If they are lost, " + TRUST_COMMAND
+                        + " goes on without deleting them, and may lose acknowledged data"
+                : remedy + ". If they are lost, restore a backup into a new cluster";
     }
 
     private String describeRemedy(int node, WaitingReplica waiting) {
@@ -32,6 +51,9 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
         List<Integer> unanswering = waiting.getMissingNodesList().stream()
                 .filter(peer -> !stopped.contains(peer) && !empty.contains(peer))
                 .toList();
+        if (waiting.getDamagedNodesCount() > 0 && (unanswering.isEmpty() || waiting.getUnreachedCommitIndex() > 0)) {
+            return describeKeptStores(waiting, stopped);
+        }
         if (!unanswering.isEmpty() && stopped.isEmpty()) {
             return "it waits for " + joinNames(unanswering)
                     + ", already running; if this lasts, check the network between them and their disks";

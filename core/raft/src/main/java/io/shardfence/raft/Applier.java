@@ -25,6 +25,7 @@ final class Applier {
     private @Nullable PrefixedStore store;
     private long appliedIndex;
     private long savedIndex;
+    private long retainedIndex;
     private boolean reportedLeading;
     private boolean reportedTransferring;
     private int reportedLeader;
@@ -41,6 +42,7 @@ final class Applier {
         hasState = !checkpoint.hasRebuild();
         appliedIndex = checkpoint.getApplied().getIndex();
         savedIndex = appliedIndex;
+        retainedIndex = checkpoint.getRebuild().getRetainedIndex();
     }
 
     void start() {
@@ -69,6 +71,16 @@ final class Applier {
 
     boolean hasState() {
         return hasState;
+    }
+
+    /** Returns the index of the discarded state whose rows are still stored, or 0. */
+    long getRetainedIndex() {
+        return retainedIndex;
+    }
+
+    /** Returns whether the store holds the whole state at some index. The first entry writes no row. */
+    boolean hasStoredRows() {
+        return hasState ? appliedIndex > 1 : retainedIndex > 0;
     }
 
     boolean hasUsableState() {
@@ -205,12 +217,19 @@ final class Applier {
     }
 
     /**
-     * Deletes the state, and moves the applied index to a snapshot at {@code applied}. A log that holds that entry may
+     * Discards the state, deletes its rows unless it {@code retainsRows}, and moves the applied index to a snapshot at {@code applied}. A log that holds that entry may
      * have later ones that were acknowledged, so it stays. Any other is emptied in memory, and the result is true.
      */
-    boolean discardState(RaftAppliedState applied) {
-        closeMachine();
-        StorageFormat.deleteRows(host.stateStore, group.id);
+    boolean discardState(RaftAppliedState applied, boolean retainsRows) {
+        if (retainsRows && hasStoredRows()) {
+            saveState();
+            closeMachine();
+            retainedIndex = hasState ? appliedIndex : retainedIndex;
+        } else {
+            closeMachine();
+            StorageFormat.deleteRows(host.stateStore, group.id);
+            retainedIndex = 0;
+        }
         boolean logReplaced = !group.log.contains(applied.getIndex(), applied.getTerm());
         if (logReplaced) {
             group.log.resetTo(applied);
@@ -235,7 +254,7 @@ final class Applier {
                 .setApplied(getAppliedState())
                 .setCurrentTerm(group.getTerm());
         if (rebuild != null) {
-            checkpoint.setRebuild(rebuild);
+            checkpoint.setRebuild(rebuild.toBuilder().setRetainedIndex(retainedIndex));
         }
         host.stateStore.put(
                 StorageFormat.getCheckpointKey(group.id), checkpoint.build().toByteArray());

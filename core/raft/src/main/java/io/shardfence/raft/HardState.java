@@ -46,6 +46,7 @@ final class HardState {
                 .setCommitTerm(commitTerm)
                 .setBaseIndex(base.index())
                 .setBaseTerm(base.term())
+                .setMarksRemovals(true)
                 .setInitialized(initialized)
                 .addAllContacts(contacts)
                 .setShutdownToken(shutdownToken)

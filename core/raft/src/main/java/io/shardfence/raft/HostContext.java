@@ -11,6 +11,7 @@ import io.shardfence.transfer.TableTransfers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The services and counters that all groups of a process share. */
 final class HostContext {
@@ -45,7 +46,11 @@ final class HostContext {
     long appendedBytes;
     long electionCount;
     boolean shuttingDown;
+    /** The present store has damage that no rebuild removes, or damaged stores are kept beside it. */
     boolean storeDamaged;
+
+    @Nullable
+    StoreReplacement replacement;
     /** No message is sent or received any more. */
     boolean sealed;
 
@@ -100,6 +105,10 @@ final class HostContext {
 
     long getFailureTimeoutMs() {
         return options.failureTimeoutMs() * getTimeFactor();
+    }
+
+    boolean hasKeptStores() {
+        return replacement != null && replacement.hasKeptStores();
     }
 
     boolean declinesLeadership() {

@@ -6,7 +6,8 @@ import java.util.TreeMap;
 
 /**
  * What a replica in a damaged store knows of the group's other copies. It asks each peer for a snapshot and declines the
- * offer, which proves that the peer has recovered and has read all its rows. See journal/store-replacement.md.
+ * offer, which proves that the peer has recovered, has applied what the damaged stores call committed, and has read all its
+ * rows. See journal/store-replacement.md.
  */
 final class IntactCopies {
     /** Recovery from an empty disk needs a group of three. */
@@ -42,7 +43,9 @@ final class IntactCopies {
 
     boolean hasAnyCopy() {
         return offers.keySet().stream().anyMatch(this::hasCopyOn)
-                || (group.recovery.hasAppliedRecoveredLog() && !group.snapshotReceiver.needsSnapshot());
+                || (group.recovery.hasAppliedRecoveredLog()
+                        && !group.snapshotReceiver.needsSnapshot()
+                        && group.applier.getAppliedIndex() >= group.keptCommits.getOwnIndex());
     }
 
     /** A damaged replica makes no offer, so this holds for at most one replica of a group at a time. */

@@ -38,6 +38,7 @@ final class RaftGroup implements Replica {
     final SnapshotSender snapshotSender;
     final SnapshotReceiver snapshotReceiver;
     final IntactCopies intactCopies;
+    final KeptCommits keptCommits;
     final MessageDispatcher dispatcher;
     /** The term that this replica leads, if at all, because of {@link #stepDownSuspendingPreference}. */
     long preferenceSuspendedTerm;
@@ -46,6 +47,7 @@ final class RaftGroup implements Replica {
     private final List<Runnable> syncCallbacks = new ArrayList<>();
     private @Nullable Leader leaderRole;
     private int leaderId;
+    private long savedCommitIndex;
     private MembershipTarget target = MembershipTarget.NONE;
     private boolean closed;
 
@@ -64,6 +66,7 @@ final class RaftGroup implements Replica {
         snapshotSender = new SnapshotSender(this, host);
         snapshotReceiver = new SnapshotReceiver(this, host, checkpoint.getRebuild());
         intactCopies = new IntactCopies(this, host);
+        keptCommits = new KeptCommits(id, host);
         dispatcher = new MessageDispatcher(this, host);
     }
 
@@ -76,6 +79,7 @@ final class RaftGroup implements Replica {
         state.commitIndex = Math.max(applied.getIndex(), commitIndexValid ? storedState.getCommitIndex() : 0);
         state.commitIndex = Math.max(state.commitIndex, confirmedIndex);
         state.initialized &= log.getLastIndex() > 0;
+        savedCommitIndex = state.commitIndex;
         // The state store may be ahead of the log store.
         long term = Math.max(
                 checkpoint.getCurrentTerm(),
@@ -397,7 +401,7 @@ final class RaftGroup implements Replica {
     }
 
     void saveState() {
-        host.logStore.saveMetadata(id, state.encode(log.getTerm(state.commitIndex), log.getBasePosition()));
+        writeHardState();
         host.syncer.request(this);
         requestFlush();
     }
@@ -410,6 +414,10 @@ final class RaftGroup implements Replica {
 
     /** Returns the task to run when a sync that starts now has completed. */
     Runnable prepareSync() {
+        if (!closed && savedCommitIndex < state.commitIndex) {
+            // If these stores are damaged later, this index is the floor of the replica that replaces them.
+            writeHardState();
+        }
         Runnable markLogDurable = log.prepareSync();
         List<Runnable> callbacks = List.copyOf(syncCallbacks);
         syncCallbacks.clear();
@@ -474,6 +482,9 @@ final class RaftGroup implements Replica {
     /** Runs about once a second, also on idle groups. */
     void onAudit() {
         retention.compactLog();
+        if (savedCommitIndex < state.commitIndex) {
+            host.syncer.request(this);
+        }
         revocation.onAudit();
         if (leaderRole == null) {
             follower.onAudit();
@@ -486,6 +497,11 @@ final class RaftGroup implements Replica {
         } else if (node == leaderId && !alive) {
             forgetLeader();
         }
+    }
+
+    private void writeHardState() {
+        savedCommitIndex = state.commitIndex;
+        host.logStore.saveMetadata(id, state.encode(log.getTerm(state.commitIndex), log.getBasePosition()));
     }
 
     private void stopLeading() {

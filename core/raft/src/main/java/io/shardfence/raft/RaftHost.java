@@ -1,10 +1,13 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.RaftBatch;
@@ -16,12 +19,16 @@ import io.shardfence.protocol.wire.SlowResource;
 import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.transfer.Pacer;
 import io.shardfence.transfer.TableTransfers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +39,7 @@ public final class RaftHost {
 
     private final HostContext host;
     private final KeyValueStore nodeStore;
+    private final List<Integer> unsyncedRemovals = new ArrayList<>();
     private boolean started;
     private long tickCount;
     private long lastAuditMs;
@@ -46,7 +54,19 @@ public final class RaftHost {
         nodeStore = new PrefixedStore(stateStore, StorageFormat.getNodePrefix());
     }
 
-    /** Restores the stored groups, opens their state machines within the call, and begins their recovery. */
+    /**
+     * Lets the host replace damaged stores, and release those that it keeps. It must precede {@link #start}. {@code
+     * assignedGroups} supplies nothing until the topology is known.
+     */
+    public void enableStoreReplacement(DamagedStores stores, Supplier<Optional<List<Integer>>> assignedGroups) {
+        host.replacement = new StoreReplacement(host, stores, assignedGroups);
+    }
+
+    /**
+     * Restores the stored groups, opens their state machines within the call, and begins their recovery.
+     *
+     * @throws OutdatedStateException before any write, if the state of a group is older than its log
+     */
     public void start() {
         if (started) {
             throw new IllegalStateException("the Raft host of node " + host.nodeId + " is already started");
@@ -55,17 +75,23 @@ public final class RaftHost {
         host.logStore.setCommitListener(host.pacer::recordLogSync);
         host.pacer.start(host.stateStore::setBackgroundRate);
         host.transfers.start();
-        Map<Integer, RaftCheckpoint> checkpoints = StorageFormat.readCheckpoints(host.stateStore);
-        for (LogStore.RecoveredLog stored : host.logStore.recover()) {
-            RaftCheckpoint checkpoint =
-                    Objects.requireNonNullElse(checkpoints.remove(stored.group()), RaftCheckpoint.getDefaultInstance());
+        List<LogStore.RecoveredLog> logs = host.logStore.recover();
+        Map<Integer, RaftCheckpoint> checkpoints = new TreeMap<>();
+        logs.forEach(stored -> checkpoints.put(stored.group(), readCheckedCheckpoint(stored)));
+        if (host.replacement != null) {
+            host.replacement.start();
+        }
+        for (LogStore.RecoveredLog stored : logs) {
+            RaftCheckpoint checkpoint = Objects.requireNonNull(checkpoints.get(stored.group()));
             RaftHardState storedState = HardState.decode(stored.metadata());
             RaftGroup group = new RaftGroup(stored.group(), host, storedState, checkpoint);
             group.restoreLog(stored, storedState, checkpoint);
             host.groups.put(group.id, group);
         }
         // These groups were removed after the last flush.
-        Stream.concat(checkpoints.keySet().stream(), StorageFormat.listGroupsWithRows(host.stateStore).stream())
+        Stream.concat(
+                        StorageFormat.listGroupsWithCheckpoints(host.stateStore).stream(),
+                        StorageFormat.listGroupsWithRows(host.stateStore).stream())
                 .filter(group -> !hasGroup(group))
                 .forEach(group -> StorageFormat.deleteGroup(host.stateStore, group));
         host.updateBudget();
@@ -138,7 +164,9 @@ public final class RaftHost {
         if (replica != null) {
             replica.close();
             host.logStore.removeGroup(group);
-            StorageFormat.deleteGroup(host.stateStore, group);
+            StorageFormat.markRemoved(host.stateStore, group);
+            unsyncedRemovals.add(group);
+            host.logStore.sync(() -> onRemovalDurable(group));
             host.peers.invalidateMembers();
         }
     }
@@ -182,24 +210,14 @@ public final class RaftHost {
     /** Notes damage that no rebuild removes, so that no replica discards its state for one. */
     public void markStoreDamaged() {
         host.storeDamaged = true;
-        copyGroups().forEach(group -> group.snapshotReceiver.cancelRequest());
     }
 
-    /** Lets rebuilds begin, once the damaged files are outside the store and deleted. */
-    public void clearStoreDamage() {
-        host.storeDamaged = false;
-        copyGroups().forEach(group -> group.intactCopies.clearOffers());
-    }
-
-    /** Returns whether this replica of {@code group} is whole, or a live peer has shown since {@link #markStoreDamaged} that its own is. */
-    public boolean hasIntactCopy(int group) {
-        return hasGroup(group) && host.groups.get(group).intactCopies.hasAnyCopy();
-    }
-
-    /** Stops this replica, and returns whether every other voter has shown that, so that it may restart with an empty disk. */
-    public boolean prepareToDiscard(int group) {
-        host.groups.get(group).requestRebuild();
-        return host.groups.get(group).intactCopies.hasCopyOnEveryPeer();
+    /** Returns the rows that the replica of {@code group} keeps until a source has verified its own. */
+    public Optional<RetainedRows> findRetainedRows(int group) {
+        return Optional.ofNullable(host.groups.get(group))
+                .map(replica -> replica.applier.getRetainedIndex())
+                .filter(index -> index > 0)
+                .map(index -> new RetainedRows(new PrefixedStore(host.stateStore, getGroupPrefix(group)), index));
     }
 
     /** Includes flushes, which are the only writes of a process without replicas. */
@@ -259,9 +277,20 @@ public final class RaftHost {
                 && leader.transfer.startToBestVoter(voter -> voter == node);
     }
 
-    /** Lets every waiting replica go on without its missing peers. If its disk is old, this can lose committed entries. */
+    /** Returns whether {@link #trustDisks} would end the wait of this replica of {@code group}. */
+    public boolean canTrustDisk(int group) {
+        return hasGroup(group) && host.groups.get(group).recovery.canTrustDisk();
+    }
+
+    /** Lets waiting replicas go on without their missing peers. If a disk is old, this can lose committed entries. */
     public void trustDisks() {
-        copyGroups().forEach(group -> group.recovery.trustDisk());
+        List<RaftGroup> groups = copyGroups().stream()
+                .filter(group -> group.recovery.canTrustDisk())
+                .toList();
+        if (!groups.isEmpty() && host.replacement != null) {
+            host.replacement.preventDeletion();
+        }
+        groups.forEach(group -> group.recovery.trustDisk());
     }
 
     /** Returns this node's unreplicated store, which is durable after a flush. It may be used before {@link #start}. */
@@ -313,6 +342,24 @@ public final class RaftHost {
         return host.tokens;
     }
 
+    private RaftCheckpoint readCheckedCheckpoint(LogStore.RecoveredLog stored) {
+        RaftCheckpoint checkpoint = StorageFormat.readCheckpoint(host.stateStore, stored.group());
+        if (StorageFormat.isStateOutdated(checkpoint, HardState.decode(stored.metadata()), stored.firstIndex() - 1)) {
+            throw new OutdatedStateException("the state store has lost flushed writes: its state of "
+                    + Groups.formatName(stored.group()) + " ends at entry "
+                    + checkpoint.getApplied().getIndex() + ", but the log begins at entry " + stored.firstIndex());
+        }
+        return checkpoint;
+    }
+
+    private void onRemovalDurable(int group) {
+        unsyncedRemovals.remove(Integer.valueOf(group));
+        if (!unsyncedRemovals.contains(group)
+                && (!hasGroup(group) || host.groups.get(group).applier.getAppliedIndex() == 0)) {
+            host.stateStore.delete(StorageFormat.getCheckpointKey(group));
+        }
+    }
+
     private RaftGroup createGroup(int group) {
         if (!started) {
             throw new IllegalStateException("group " + group + " was created before start()");
@@ -321,7 +368,9 @@ public final class RaftHost {
             throw new IllegalArgumentException(
                     "group must be from 0 to " + StorageFormat.MAX_GROUP + ", but is " + group);
         }
-        StorageFormat.deleteGroup(host.stateStore, group);
+        if (!unsyncedRemovals.contains(group)) {
+            StorageFormat.deleteGroup(host.stateStore, group);
+        }
         RaftGroup replica =
                 new RaftGroup(group, host, RaftHardState.getDefaultInstance(), RaftCheckpoint.getDefaultInstance());
         host.groups.put(group, replica);

@@ -176,32 +176,46 @@ final class Recovery {
                 waiting.addSilentNodes(node);
             }
         }
-        return waiting.setTrustResumes(group.getLeader() == 0
-                        && !getKnownVoters().isEmpty()
-                        && voters.stream().anyMatch(node -> !hasEmptyDisk(node) && host.peers.isAlive(node))
-                        && Quorums.hasQuorum(
-                                voters, node -> !waiting.getSilentNodesList().contains(node)))
-                .build();
+        describeKeptStores(waiting);
+        return waiting.setTrustResumes(group.getLeader() == 0 && canTrustDisk()).build();
     }
 
-    /** Treats the answers of the live peers as enough. */
+    /** Returns whether the live voters are a quorum with some log, which has every entry that damaged stores call committed. */
+    boolean canTrustDisk() {
+        List<Integer> voters = List.copyOf(getPresumedVoters());
+        return !isComplete()
+                && findBestLiveAnswer().getMembershipsCount() > 0
+                && Quorums.hasQuorum(voters, node -> hasEmptyDisk(node) || host.peers.isAlive(node))
+                && describeKeptStores(WaitingReplica.newBuilder()).getUnreachedCommitIndex() == 0;
+    }
+
+    /** Treats the answers of the live peers as enough. It requires {@link #canTrustDisk}. */
     void trustDisk() {
-        if (isComplete()) {
-            return;
-        }
         answers.keySet().removeIf(node -> !host.peers.isAlive(node));
         RaftRecoveryReply best = findBest(answers.values());
-        if (best.getMembershipsCount() > 0) {
-            LOG.warn("node {} trusts its disk for group {} without nodes {}", host.nodeId, group.id, getMissingNodes());
-            reportedCommit = RaftAppliedState.getDefaultInstance();
-            if (isResuming()) {
-                createIncarnation();
-            }
-            acceptFloor(best);
+        LOG.warn("node {} trusts its disk for group {} without nodes {}", host.nodeId, group.id, getMissingNodes());
+        group.keptCommits.recordOverride(getMissingNodes());
+        reportedCommit = RaftAppliedState.getDefaultInstance();
+        if (isResuming()) {
+            createIncarnation();
         }
+        acceptFloor(best);
+    }
+
+    private WaitingReplica.Builder describeKeptStores(WaitingReplica.Builder waiting) {
+        group.keptCommits.describeStores(waiting, getPosition(findBestLiveAnswer()), this::hasEmptyDisk);
+        return waiting;
+    }
+
+    private RaftRecoveryReply findBestLiveAnswer() {
+        return findBest(answers.entrySet().stream()
+                .filter(answer -> host.peers.isAlive(answer.getKey()))
+                .map(Map.Entry::getValue)
+                .toList());
     }
 
     void onRequest(int peer, RaftRecoveryRequest request) {
+        group.keptCommits.onRequest(peer, request);
         if (request.getEmptyDisk()) {
             emptyDiskRequestTimesMs.put(peer, host.getNowMs());
         } else {
@@ -229,6 +243,7 @@ final class Recovery {
                         .setCommitted(getKnownCommit())
                         .setRequestId(request.getRequestId())
                         .setRevocation(group.state.revocation)
+                        .setOverrodeReceiver(group.keptCommits.isOverridden(peer))
                         .setDiskStatus(getDiskStatus());
         group.saveState(() -> {
             unansweredPeers.remove(peer);
@@ -239,6 +254,7 @@ final class Recovery {
     void onReply(int peer, RaftRecoveryReply reply) {
         if (!isComplete() && reply.getRequestId() == requestId) {
             answers.put(peer, reply);
+            group.keptCommits.onReply(reply);
             discardForeignCommit();
             if (group.divergence.isSameHistory(reply.getCommitted().getBranchesList())
                     && !getPosition(reportedCommit).isAtLeast(getPosition(reply.getCommitted()))) {
@@ -296,10 +312,9 @@ final class Recovery {
         nodes.addAll(group.state.contacts);
         nodes.add(group.getLeader());
         nodes.removeAll(List.of(0, host.nodeId));
-        RaftRecoveryRequest request = RaftRecoveryRequest.newBuilder()
-                .setRequestId(requestId)
-                .setEmptyDisk(!group.state.initialized)
-                .build();
+        RaftRecoveryRequest.Builder request =
+                RaftRecoveryRequest.newBuilder().setRequestId(requestId).setEmptyDisk(!group.state.initialized);
+        group.keptCommits.addOwnCommit(request);
         for (int node : nodes) {
             group.send(node, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryRequest(request));
         }
@@ -317,7 +332,10 @@ final class Recovery {
                 subset.put(sorted.get(count - 1).getKey(), sorted.get(count - 1).getValue());
             }
             RaftRecoveryReply best = findBest(subset.values());
-            if (reachesReportedCommit(getPosition(best)) && !isAmbiguous(best) && areSufficient(subset, best)) {
+            if (reachesReportedCommit(getPosition(best))
+                    && group.keptCommits.reachesOwnCommit(getPosition(best))
+                    && !isAmbiguous(best)
+                    && areSufficient(subset, best)) {
                 if (isResuming()) {
                     // These peers allow an ordinary recovery, which needs no coordinator.
                     startNewIncarnation();

@@ -35,6 +35,7 @@ final class SnapshotReceiver {
     private final RaftGroup group;
     private final HostContext host;
     private Phase phase = Phase.IDLE;
+    private Purpose purpose = Purpose.FETCH_ROWS;
     /** The present or last transfer, as of its offer. */
     private RaftRebuild record;
 
@@ -63,6 +64,18 @@ final class SnapshotReceiver {
         INSTALLING
     }
 
+    /** What an offer is for. It is fixed for each request, because the source admits that under its conditions. */
+    private enum Purpose {
+        /** The replica has no rows to lose. */
+        FETCH_ROWS,
+        /** The source must have read all its rows. */
+        REPLACE_ROWS,
+        /** Only the log goes on from the offered index. No row is deleted or fetched. */
+        ADVANCE_LOG,
+        /** The offer is declined, and counts in {@link IntactCopies}. */
+        PROVE_COPY
+    }
+
     SnapshotReceiver(RaftGroup group, HostContext host, RaftRebuild storedRecord) {
         this.group = group;
         this.host = host;
@@ -70,7 +83,9 @@ final class SnapshotReceiver {
     }
 
     void start() {
-        if (!group.applier.hasState()) {
+        if (record.getDeferred()) {
+            group.requestFlush();
+        } else if (!group.applier.hasState()) {
             host.hitProbe(RaftProbe.STARTED_WITHOUT_STATE);
             requestStartMs = host.getNowMs();
             host.stateStore.deleteRange(record.getNextKey().toByteArray(), StorageFormat.getGroupEnd(group.id));
@@ -116,13 +131,6 @@ final class SnapshotReceiver {
         group.requestFlush();
         if (phase == Phase.IDLE) {
             requestSnapshot();
-        }
-    }
-
-    /** A source may have admitted the request under weaker conditions than those that hold now. */
-    void cancelRequest() {
-        if (phase == Phase.REQUESTING) {
-            abandonTransfer();
         }
     }
 
@@ -203,7 +211,8 @@ final class SnapshotReceiver {
         if (group.divergence.isConfirmed()) {
             return group.divergence.getRequiredIndex();
         }
-        return Math.max(missingIndex, group.applier.getAppliedIndex() + (group.applier.hasState() ? 1 : 0));
+        long index = Math.max(missingIndex, group.applier.getAppliedIndex() + (group.applier.hasState() ? 1 : 0));
+        return purpose == Purpose.PROVE_COPY ? Math.max(index, group.keptCommits.getOwnIndex()) : index;
     }
 
     /** Large snapshots arrive one after the other, which keeps the log that each accumulates short. */
@@ -212,7 +221,7 @@ final class SnapshotReceiver {
         boolean busy = countActiveReceivers(other -> other.record.getRowByteCount() > tableBytes) > 0
                 || (group.applier.hasState()
                         && host.groups.values().stream().anyMatch(other -> other.snapshotReceiver.hasPriority()));
-        return busy ? tableBytes : Long.MAX_VALUE;
+        return busy && purpose != Purpose.ADVANCE_LOG ? tableBytes : Long.MAX_VALUE;
     }
 
     /** A replica whose transfer was abandoned goes before one that would have to discard its state too. */
@@ -241,6 +250,7 @@ final class SnapshotReceiver {
             // The offer could come from a deposed leader, while the damaged stores alone have the later writes.
             return;
         }
+        purpose = choosePurpose();
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
         nodes.addAll(group.getMembers());
         nodes.addAll(group.state.contacts);
@@ -254,7 +264,7 @@ final class SnapshotReceiver {
                 .limit(needsLeader ? 1 : nodes.size())
                 .distinct()
                 .filter(node -> node != 0 && node != host.nodeId && isUsableSource(node))
-                .filter(group.intactCopies::needsOffer)
+                .filter(node -> purpose != Purpose.PROVE_COPY || group.intactCopies.needsOffer(node))
                 .toList();
         if (sources.size() > 1 && host.getNowMs() < silentSourceExpiryMs) {
             // A source that refuses while it verifies its rows gives that up if it is not asked again soon.
@@ -285,6 +295,7 @@ final class SnapshotReceiver {
             silentSourceExpiryMs = nowMs + OFFER_TIMEOUT_MS;
             abandonTransfer();
         } else if (!needsSnapshot()
+                || purpose != choosePurpose()
                 || !isUsableSource(record.getSource())
                 || nowMs - requestStartMs >= OFFER_TIMEOUT_MS) {
             abandonTransfer();
@@ -296,34 +307,42 @@ final class SnapshotReceiver {
                             .setTransferId(record.getTransferId())
                             .setOpen(RaftSnapshotOpen.newBuilder()
                                     .setRequiredIndex(getRequiredIndex())
-                                    .setRequiresVerifiedSource(needsVerifiedSource())
-                                    .setRequiresRecoveredSource(host.storeDamaged)
+                                    .setRequiresVerifiedSource(
+                                            purpose == Purpose.REPLACE_ROWS || purpose == Purpose.PROVE_COPY)
+                                    .setRequiresRecoveredSource(purpose == Purpose.PROVE_COPY)
                                     .setMaxRowByteCount(getMaxRowByteCount())));
         }
     }
 
     /**
-     * The rows that this replica is about to discard may be damaged on the others. But beside an absent voter, which has rows
-     * too, the group acknowledges no write until a lagging replica has accepted an offer.
+     * The stored rows may be damaged on the others, so they are deleted only for a source that has read its own. That takes
+     * long, and beside an absent voter the group acknowledges no write until this replica accepts entries again.
      */
-    private boolean needsVerifiedSource() {
-        return host.storeDamaged
-                || group.applier.isDamaged()
-                || (group.applier.hasState()
-                        && getReason() != RebuildReason.REBUILD_REASON_EMPTY_REPLICA
-                        && group.getVoters().stream().allMatch(node -> node == host.nodeId || isUsableSource(node)));
+    private Purpose choosePurpose() {
+        Applier applier = group.applier;
+        if (host.storeDamaged) {
+            return host.hasKeptStores() && isBehindLog() ? Purpose.ADVANCE_LOG : Purpose.PROVE_COPY;
+        } else if (applier.isDamaged()) {
+            return Purpose.REPLACE_ROWS;
+        } else if (!applier.hasStoredRows()) {
+            return Purpose.FETCH_ROWS;
+        }
+        boolean hasAbsentVoter =
+                group.getVoters().stream().anyMatch(node -> node != host.nodeId && !isUsableSource(node));
+        return isBehindLog() && hasAbsentVoter ? Purpose.ADVANCE_LOG : Purpose.REPLACE_ROWS;
     }
 
     private void onOffer(RaftSnapshotReply offer) {
         long index = offer.getState().getIndex();
         if (!needsSnapshot()
+                || purpose != choosePurpose()
                 || index < getRequiredIndex()
                 || !group.divergence.acceptsSnapshot(offer.getState())
                 || offer.getRowByteCount() > getMaxRowByteCount()) {
             abandonTransfer();
             return;
         }
-        if (host.storeDamaged) {
+        if (purpose == Purpose.PROVE_COPY) {
             group.intactCopies.recordOffer(record.getSource());
             abandonTransfer();
             return;
@@ -331,13 +350,15 @@ final class SnapshotReceiver {
         phase = Phase.DISCARDING;
         record = record.toBuilder()
                 .setReason(getReason())
+                .setDeferred(purpose == Purpose.ADVANCE_LOG)
                 .setNextKey(ByteString.copyFrom(StorageFormat.getGroupPrefix(group.id)))
                 .setRowByteCount(offer.getRowByteCount())
                 .setWriteBudgetBytes(offer.getWriteBudgetBytes())
                 .build();
         LOG.info(
-                "node {} rebuilds group {} from node {}: index={} estimated_bytes={} reason={}",
+                "node {} {} group {} from node {}: index={} estimated_bytes={} reason={}",
                 host.nodeId,
+                record.getDeferred() ? "keeps its rows, and resumes the log of" : "rebuilds",
                 group.id,
                 record.getSource(),
                 index,
@@ -350,7 +371,9 @@ final class SnapshotReceiver {
         group.election.closeBallots();
         group.snapshotSender.closeAll();
         missingIndex = Math.min(missingIndex, index);
-        replacingLog = group.applier.discardState(offer.getState());
+        // A salvage must not take the rows of a lost history.
+        boolean retainsRows = record.getDeferred() && !group.divergence.isConfirmed();
+        replacingLog = group.applier.discardState(offer.getState(), retainsRows);
         group.applier.saveRecord(record);
         runWhenFlushed(this::onStateDiscarded);
     }
@@ -364,7 +387,12 @@ final class SnapshotReceiver {
         } else {
             host.hitProbe(RaftProbe.SNAPSHOT_KEPT_LOG);
         }
-        startReceiving();
+        if (record.getDeferred()) {
+            endTransfer(Phase.IDLE);
+            group.requestFlush();
+        } else {
+            startReceiving();
+        }
     }
 
     private void startReceiving() {

@@ -2,13 +2,13 @@ package io.shardfence.raft;
 
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.DamagedKeysException;
+import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.RaftCheckpoint;
+import io.shardfence.protocol.wire.RaftHardState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** The layout of the state store: the node's own keys, a checkpoint record for each group, and the groups' keys. */
 final class StorageFormat {
@@ -55,20 +55,49 @@ final class StorageFormat {
         deleteRows(store, group);
     }
 
-    /** Returns the checkpoint record of each group. */
-    static Map<Integer, RaftCheckpoint> readCheckpoints(StateStore store) {
-        Map<Integer, RaftCheckpoint> checkpoints = new TreeMap<>();
-        store.scan(new byte[] {CHECKPOINT_SPACE}, new byte[] {GROUP_SPACE}, (key, value) -> {
-            RaftCheckpoint checkpoint = Protos.parse(RaftCheckpoint.parser(), value);
-            checkVersion(checkpoint.getFormatVersion());
-            if (checkpoint.getGeneration() != 0) {
-                throw new IllegalStateException("the keys of group " + decodeGroup(key) + " have generation "
-                        + checkpoint.getGeneration() + ", but this build reads only migrated ones, of generation 0");
-            }
-            checkpoints.put(decodeGroup(key), checkpoint);
-            return true;
-        });
-        return checkpoints;
+    static KeyRange getCheckpointRange() {
+        return new KeyRange(new byte[] {CHECKPOINT_SPACE}, new byte[] {GROUP_SPACE});
+    }
+
+    /** Deletes the rows, and records that the group's log needs no state while its removal is not durable. */
+    static void markRemoved(StateStore store, int group) {
+        RaftCheckpoint checkpoint = RaftCheckpoint.newBuilder().setRemoved(true).build();
+        store.put(getCheckpointKey(group), checkpoint.toByteArray());
+        deleteRows(store, group);
+    }
+
+    /** Returns whether the log, which has no entry up to {@code baseIndex}, has discarded some that the state lacks. */
+    static boolean isStateOutdated(RaftCheckpoint checkpoint, RaftHardState state, long baseIndex) {
+        boolean mayBeRemoved = checkpoint.getRemoved() || (!checkpoint.hasApplied() && !state.getMarksRemovals());
+        // The snapshot that replaces a diverged log may have a lower index, and is flushed before that log is emptied.
+        boolean isSameHistory = LeadershipIds.canFollow(
+                state.getBaseTerm(), checkpoint.getApplied().getTerm());
+        return checkpoint.getApplied().getIndex() < baseIndex && isSameHistory && !mayBeRemoved;
+    }
+
+    /** A point read, because a scan also opens the table file after its range, and fails on damage there. */
+    static RaftCheckpoint readCheckpoint(StateStore store, int group) {
+        byte[] value = store.get(getCheckpointKey(group));
+        RaftCheckpoint checkpoint =
+                value == null ? RaftCheckpoint.getDefaultInstance() : Protos.parse(RaftCheckpoint.parser(), value);
+        checkVersion(checkpoint.getFormatVersion());
+        if (checkpoint.getGeneration() != 0) {
+            throw new IllegalStateException("the keys of group " + group + " have generation "
+                    + checkpoint.getGeneration() + ", but this build reads only migrated ones, of generation 0");
+        }
+        return checkpoint;
+    }
+
+    /** Returns the groups that have a checkpoint record, or only the first ones if the scan meets damage. */
+    static List<Integer> listGroupsWithCheckpoints(StateStore store) {
+        List<Integer> groups = new ArrayList<>();
+        KeyRange range = getCheckpointRange();
+        try {
+            store.scan(range.start(), range.end(), (key, value) -> groups.add(decodeGroup(key)));
+        } catch (DamagedKeysException e) {
+            // As in listGroupsWithRows.
+        }
+        return groups;
     }
 
     /** Returns the groups that have keys. Ingested rows may be durable although the group's record is not. */
@@ -89,7 +118,7 @@ final class StorageFormat {
         return groups;
     }
 
-    private static int decodeGroup(byte[] key) {
+    static int decodeGroup(byte[] key) {
         return ByteBuffer.wrap(key).getShort(1);
     }
 }

@@ -16,7 +16,7 @@ class IntactCopiesTest {
 
         cluster.scheduler.runFor(60_000);
 
-        assertThat(cluster.getNode(2).host.hasIntactCopy(TestCluster.GROUP)).isTrue();
+        assertThat(cluster.getReplica(2).intactCopies.hasAnyCopy()).isTrue();
         assertThat(canDiscardStore(2)).isFalse();
         assertThat(canDiscardStore(3)).isFalse();
     }
@@ -45,7 +45,7 @@ class IntactCopiesTest {
         damageStore(3);
         cluster.scheduler.runFor(15_000);
         assertThat(canDiscardStore(2)).isFalse();
-        assertThat(cluster.getNode(2).host.hasIntactCopy(TestCluster.GROUP)).isFalse();
+        assertThat(cluster.getReplica(2).intactCopies.hasAnyCopy()).isFalse();
     }
 
     @Test
@@ -70,7 +70,8 @@ class IntactCopiesTest {
 
         for (int step = 0; step < 1_000; step++) {
             lagging.scheduler.runFor(10);
-            assertThat(replaced).noneMatch(node -> lagging.getNode(node).host.hasIntactCopy(TestCluster.GROUP));
+            assertThat(replaced)
+                    .noneMatch(node -> lagging.getReplica(node).intactCopies.hasAnyCopy());
         }
     }
 

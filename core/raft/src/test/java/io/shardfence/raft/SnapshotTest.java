@@ -57,7 +57,7 @@ class SnapshotTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void laggingReplicaHasItsSourceVerifiedUnlessWritesWaitForIt(boolean areAllVotersUp) {
+    void laggingReplicaDeletesItsRowsOnlyForAVerifiedSource(boolean areAllVotersUp) {
         TestCluster cluster = createWithLaggingNode();
         List<RaftMessage> requests = cluster.recordMessages(
                 (sender, receiver, message) -> message.getSnapshotRequest().hasOpen());
@@ -77,10 +77,40 @@ class SnapshotTest {
         }
         cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> cluster.getProbeCount(RaftProbe.SNAPSHOT_INSTALLED) == 2);
-        assertThat(requests)
-                .isNotEmpty()
-                .allMatch(message ->
-                        message.getSnapshotRequest().getOpen().getRequiresVerifiedSource() == areAllVotersUp);
+        List<Boolean> verifiedFlags = requests.stream()
+                .map(message -> message.getSnapshotRequest().getOpen().getRequiresVerifiedSource())
+                .toList();
+        // Beside a dead voter the first offer only advances the log.
+        assertThat(verifiedFlags).isSorted().startsWith(areAllVotersUp).endsWith(true);
+    }
+
+    @Test
+    void laggingReplicaAcknowledgesWritesAndKeepsItsRowsUntilItsSourceIsVerified() {
+        TestCluster cluster = TestCluster.createFormed(3, TestCluster.TINY_OPTIONS);
+        cluster.commitCommands(50);
+        cluster.waitForConvergence(GROUP);
+        long oldIndex = cluster.getReplica(3).getAppliedIndex();
+        cluster.isolateNodes(3);
+        while (cluster.getReplica(1).log.getBaseIndex() < 300) {
+            cluster.commitCommands(50);
+        }
+        Runnable allowVerification = cluster.dropMessages((sender, receiver, message) ->
+                message.getSnapshotRequest().getOpen().getRequiresVerifiedSource());
+        cluster.crashNode(2);
+        cluster.network.unblockAllLinks();
+
+        cluster.commitCommands(1);
+        cluster.scheduler.runFor(5_000);
+        cluster.restartNode(3);
+        cluster.commitCommands(1);
+
+        RetainedRows rows = cluster.getNode(3).host.findRetainedRows(GROUP).orElseThrow();
+        assertThat(rows.appliedIndex()).isEqualTo(oldIndex);
+        assertThat(new DigestMachine(3, rows.store(), cluster.getReplica(3), cluster.getHistory(GROUP)).lastIndex)
+                .isEqualTo(oldIndex);
+        allowVerification.run();
+        cluster.waitForConvergence(GROUP);
+        assertThat(cluster.getNode(3).host.findRetainedRows(GROUP)).isEmpty();
     }
 
     /** The machine checks its rows against its summary whenever it is opened. */
@@ -365,6 +395,7 @@ class SnapshotTest {
         TestCluster cluster = createWithLaggingNode();
         cluster.getNode(2).host.getNodeStore().put(new byte[] {1}, new byte[] {2});
         cluster.getNode(2).host.removeGroup(GROUP);
+        cluster.scheduler.runFor(10);
 
         assertThat(cluster.getNode(2).stateStore.getKeyCount()).isEqualTo(1);
         assertThat(cluster.getNode(2).host.getGroups()).isEmpty();

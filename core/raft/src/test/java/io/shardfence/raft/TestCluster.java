@@ -130,6 +130,9 @@ final class TestCluster implements Tracer {
         }
         TestNode node = new TestNode(id, disk, this);
         nodes.put(id, node);
+        if (disk.getKeptDisk() != null) {
+            node.enableStoreReplacement();
+        }
         node.host.start();
         targetVoters.forEach((group, voters) -> {
             if (voters.contains(id)) {

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.fakes.FakeDamagedStores;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeLogStore;
 import io.shardfence.fakes.FakePort;
@@ -8,7 +9,9 @@ import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.Envelope;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** One process with a {@link RaftHost}, from its start to its crash. */
@@ -35,6 +38,13 @@ final class TestNode implements Endpoint, StateMachine.Factory {
         FakePort port = cluster.network.connect(id, process);
         port.addEndpoint(this);
         host = new RaftHost(port.createEnvironment(cluster), logStore, stateStore, this, cluster.options);
+    }
+
+    void enableStoreReplacement() {
+        host.enableStoreReplacement(
+                new FakeDamagedStores(
+                        disk, process, next -> cluster.scheduler.schedule(0, () -> cluster.startNode(id, next))),
+                () -> Optional.of(List.of(TestCluster.GROUP)));
     }
 
     @Override

@@ -153,8 +153,12 @@ final class QueryHandler {
         });
     }
 
-    /** A query counts as a full page, whatever it returns. */
     private void scheduleRead(int peer, ShardQuery query, Runnable read) {
+        scheduleRead(server, peer, query, read);
+    }
+
+    /** A query counts as a full page, whatever it returns. */
+    static void scheduleRead(ServerContext server, int peer, ShardQuery query, Runnable read) {
         ReadScheduler scheduler = server.replies().getReadScheduler();
         scheduler.scheduleRead(
                 peer,
@@ -197,7 +201,8 @@ final class QueryHandler {
         if (closed) {
             respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
         } else {
-            new SalvageReader(server, state, replica).readPage(request, reply -> respond.accept(addLogIndexes(reply)));
+            new SalvageReader(server, state, replica.getAppliedIndex(), replica.isReplayingLog())
+                    .readPage(request, reply -> respond.accept(addLogIndexes(reply)));
         }
     }
 

@@ -8,7 +8,6 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvagePage;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ShardQueryReply;
-import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
@@ -19,11 +18,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads the rows that one replica still has, up to its next damaged block. They may be older than the shard's. */
-record SalvageReader(ServerContext server, ShardState state, Replica replica) {
+record SalvageReader(ServerContext server, ShardState state, long appliedIndex, boolean isReplayingLog) {
     void readPage(SalvageRows request, Consumer<ShardQueryReply.Builder> respond) {
-        SalvagePage.Builder salvage = SalvagePage.newBuilder()
-                .setAppliedIndex(replica.getAppliedIndex())
-                .setReplayingLog(replica.isReplayingLog());
+        SalvagePage.Builder salvage =
+                SalvagePage.newBuilder().setAppliedIndex(appliedIndex).setReplayingLog(isReplayingLog);
         List<Extent> extents = listExtents(request);
         if (extents.isEmpty()) {
             respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.BackupWorkers;
+import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
@@ -30,6 +31,7 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
@@ -39,6 +41,7 @@ import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ShardRules;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
@@ -57,6 +60,7 @@ public final class ServerNode implements Endpoint {
     private final RaftHost raftHost;
     private final CoordinatorLinks coordinatorLinks;
     private final ReplicaSizes replicaSizes;
+    private final RetainedShards retainedShards;
     private Consumer<Topology> topologyListener = topology -> {};
     private int unsavedTopologyCount;
     private long coordinatorHeartbeatTimeMs;
@@ -92,6 +96,12 @@ public final class ServerNode implements Endpoint {
         shards = new HostedShards(server);
         stateStore.setCorruptionListener(range -> shards.onCorruption(range, raftHost));
         replicaSizes = new ReplicaSizes(server);
+        retainedShards = new RetainedShards(server, raftHost);
+    }
+
+    /** It must precede {@link #start}. */
+    public void enableStoreReplacement(DamagedStores stores) {
+        raftHost.enableStoreReplacement(stores, this::findAssignedShards);
     }
 
     public void start() {
@@ -209,6 +219,16 @@ public final class ServerNode implements Endpoint {
         }
     }
 
+    private Optional<List<Integer>> findAssignedShards() {
+        return Optional.of(getTopology())
+                .filter(known -> known.getVersion() > 0)
+                .map(known -> known.getShardsList().stream()
+                        .filter(shard ->
+                                shard.getReplicasList().contains(server.env().nodeId()))
+                        .map(ShardInfo::getId)
+                        .toList());
+    }
+
     private void onDataRequest(int peer, DataRequest request) {
         long nowMs = server.getNowMs();
         server.replies().getWriteGuard().confirmWrites(request.getConfirmedWritesList(), request.getConfirmedTime());
@@ -274,6 +294,8 @@ public final class ServerNode implements Endpoint {
             QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
         } else if (shard != null) {
             shard.onQuery(peer, query);
+        } else if (query.hasSalvageRows()) {
+            retainedShards.salvageRows(peer, query);
         } else {
             ResultCode code = query.hasReadSnapshot()
                             || query.getBackup().hasUpload()

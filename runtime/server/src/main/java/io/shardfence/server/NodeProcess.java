@@ -6,15 +6,13 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.coordinator.state.CoordinatorRules;
-import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
-import io.shardfence.protocol.wire.ShardInfo;
-import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.HttpServer;
@@ -35,7 +33,6 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -60,7 +57,8 @@ public final class NodeProcess {
     private final Function<Executor, BackupWorkers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
-    private volatile @Nullable StoreReplacement storeReplacement;
+    private volatile @Nullable DamagedStoreFiles storeReplacement;
+    private volatile @Nullable GroupSizeFile groupSizeFile;
     private volatile boolean listening;
 
     private NodeProcess(
@@ -106,6 +104,8 @@ public final class NodeProcess {
             }
         } catch (ConfigException e) {
             throw e;
+        } catch (OutdatedStateException e) {
+            process.haltOnFailure(StorageException.forCorruption(String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
             process.haltOnFailure(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
         }
@@ -125,8 +125,14 @@ public final class NodeProcess {
 
     /** Returns a future that never completes. The stores recover while the network classes load. */
     private CompletableFuture<Void> start(DataDirectory directory, @Nullable ListenerSecurity security) {
-        storeReplacement = new StoreReplacement(directory.getReplacedStores());
         Executor logicExecutor = task -> runtimeFuture.join().execute(task);
+        groupSizeFile = new GroupSizeFile(
+                directory.getPath(),
+                node.role(),
+                file.toSpec().getTopology(),
+                Executors.newSingleThreadExecutor(task -> new Thread(task, "shardfence-group-size")));
+        storeReplacement = new DamagedStoreFiles(directory.getReplacedStores(), logicExecutor);
+        directory.checkStoresArePresent();
         Executor newThread = task -> new Thread(task, "shardfence-recovery").start();
         var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
         var stateStore = CompletableFuture.supplyAsync(() -> directory.openStateStore(logicExecutor), newThread);
@@ -165,7 +171,8 @@ public final class NodeProcess {
             @Nullable ListenerSecurity security) {
         Environment env = runtime.getEnvironment();
         ClusterSpec spec = file.toSpec();
-        StoreReplacement replacement = Objects.requireNonNull(storeReplacement);
+        DamagedStoreFiles replacement = Objects.requireNonNull(storeReplacement);
+        GroupSizeFile groupSize = Objects.requireNonNull(groupSizeFile);
         ClusterClient client = new ClusterClient(env, spec.getTopology());
         runtime.addEndpoint(client);
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -176,12 +183,14 @@ public final class NodeProcess {
                     () -> stateStore.getDiskUsage().getMarginBytes());
             ServerNode server = new ServerNode(
                     env, logStore, stateStore, savedRows, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
-            server.setTopologyListener(client::setTopology);
+            server.setTopologyListener(topology -> {
+                client.setTopology(topology);
+                groupSize.onTopology(topology);
+            });
             server.setBackupWorkers(workersFactory.apply(runtime));
 
             runtime.addEndpoint(server);
-            replacement.startChecks(
-                    server.getRaftHost(), () -> findAssignedShards(server.getTopology()), env.scheduler(), runtime);
+            server.enableStoreReplacement(replacement);
             server.start();
             return new NodeContext(
                     file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, security);
@@ -198,11 +207,11 @@ public final class NodeProcess {
         var unused = formed.thenRunAsync(onFormed);
         coordinator.setTopologyListener(topology -> {
             client.setTopology(topology);
+            groupSize.onTopology(topology);
             formed.complete(null);
         });
         runtime.addEndpoint(coordinator);
-        replacement.startChecks(
-                coordinator.getRaftHost(), () -> Optional.of(List.of(Groups.COORDINATOR)), env.scheduler(), runtime);
+        coordinator.enableStoreReplacement(replacement);
         coordinator.start();
         return new NodeContext(
                 file,
@@ -214,15 +223,6 @@ public final class NodeProcess {
                 coordinator,
                 coordinator::getTopology,
                 security);
-    }
-
-    private Optional<List<Integer>> findAssignedShards(Topology topology) {
-        return Optional.of(topology)
-                .filter(known -> known.getVersion() > 0)
-                .map(known -> known.getShardsList().stream()
-                        .filter(shard -> shard.getReplicasList().contains(node.id()))
-                        .map(ShardInfo::getId)
-                        .toList());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the listening socket to close.
@@ -252,7 +252,7 @@ public final class NodeProcess {
     /** Halts without shutdown hooks: state that violates an invariant must not be handed over or saved. */
     private synchronized void haltOnFailure(Throwable failure) {
         try {
-            StoreReplacement replacement = storeReplacement;
+            DamagedStoreFiles replacement = storeReplacement;
             if (replacement != null && needsEmptyStores(failure) && canRecoverFromPeers()) {
                 replacement.replaceUnusableStores(failure);
             }
@@ -277,14 +277,7 @@ public final class NodeProcess {
     }
 
     private boolean canRecoverFromPeers() {
-        return node.role() == NodeEntry.Role.COORDINATOR
-                ? file.getNodes(NodeEntry.Role.COORDINATOR).size() >= MIN_RECOVERABLE_GROUP_SIZE
-                : file.shards().stream()
-                                .mapToInt(shard -> shard.replicas().size())
-                                .filter(count -> count > 0)
-                                .min()
-                                .orElse(0)
-                        >= MIN_RECOVERABLE_GROUP_SIZE;
+        return Objects.requireNonNull(groupSizeFile).getGroupSize() >= MIN_RECOVERABLE_GROUP_SIZE;
     }
 
     /** The first caller keeps the lock, so it decides the exit code, and the event loop blocks while RocksDB finishes. */

@@ -43,6 +43,9 @@ public final class FakeDisk {
     private Consumer<DiskProbe> probeListener = probe -> {};
     private LogImage durableLog = new LogImage();
     private @Nullable FakeProcess owner;
+    private @Nullable FakeDisk keptDisk;
+    private @Nullable FakeDisk archivedDisk;
+    private boolean archivesKeptDisk;
     private long minSyncDelayUs = 200;
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
@@ -58,14 +61,54 @@ public final class FakeDisk {
 
     /** Returns a healthy disk with what a crash would leave now. Used later, it is an old disk. */
     public FakeDisk copy() {
-        FakeDisk copy = new FakeDisk(scheduler);
+        FakeDisk copy = createEmptyDisk();
         copy.durableLog = durableLog.copy();
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
         copy.stateHistory.copyFrom(stateHistory);
         copy.tableImage.copyFrom(tableImage);
         copy.checkpoints.putAll(checkpoints);
-        copy.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
+        if (keptDisk != null) {
+            copy.keptDisk = keptDisk.copy();
+            copy.keptDisk.corrupt = keptDisk.corrupt;
+            copy.archivesKeptDisk = archivesKeptDisk;
+        }
         return copy;
+    }
+
+    /** Returns a disk with empty stores that keeps these, as a node's own replacement of its stores leaves it. */
+    public FakeDisk moveStoresAside() {
+        FakeDisk replacement = createEmptyDisk();
+        replacement.keptDisk = this;
+        return replacement;
+    }
+
+    public @Nullable FakeDisk getKeptDisk() {
+        return keptDisk;
+    }
+
+    /** Returns the kept stores that were released without being deleted. */
+    public @Nullable FakeDisk getArchivedDisk() {
+        return archivedDisk;
+    }
+
+    /** Replaces the state store by that of {@code oldCopy}, and keeps the log. No process may run on this disk. */
+    public void rollBackState(FakeDisk oldCopy) {
+        stateHistory.copyFrom(oldCopy.stateHistory);
+    }
+
+    FakeDisk createEmptyDisk() {
+        FakeDisk empty = new FakeDisk(scheduler);
+        empty.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
+        return empty;
+    }
+
+    void preventDeletionOfKeptDisk() {
+        archivesKeptDisk = true;
+    }
+
+    void releaseKeptDisk() {
+        archivedDisk = archivesKeptDisk ? keptDisk : null;
+        keptDisk = null;
     }
 
     public void setSyncDelayUs(long minUs, long maxUs) {
@@ -154,6 +197,11 @@ public final class FakeDisk {
     /** Returns the names that {@link FakeStateStore#archiveRange} was given. */
     public Set<String> getArchiveNames() {
         return archiveNames;
+    }
+
+    /** Ends {@link #corrupt}, which then stood for a transient read error. */
+    public void clearCorruption() {
+        corrupt = false;
     }
 
     /** Returns the finished files of {@link FakeSavedRows} by name. An operator may delete them. */

@@ -17,6 +17,8 @@ final class StateHistory {
     private long durableIngestionCount;
 
     void copyFrom(StateHistory source) {
+        unsyncedBatches.clear();
+        ingestions.clear();
         unsyncedBatches.addAll(source.unsyncedBatches);
         ingestions.addAll(source.ingestions);
         durableImage = source.durableImage;

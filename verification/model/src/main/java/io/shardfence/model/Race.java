@@ -69,6 +69,20 @@ public enum Race implements KnownRace {
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "A replica without state counts as flushed."),
     REBUILD_ENDS_AT_OFFER(
             Bounds.LAGGING_REPLICAS, "StateIsRecoverable", "An emptied disk counts as caught up without a state."),
+    OUTDATED_STATE_WINS(
+            Bounds.DAMAGED_STORES,
+            "CommittedEntrySurvives",
+            "An outdated state discards its log, and keeps its token."),
+    KEPT_COMMIT_IGNORED(
+            Bounds.TWO_WRONG_STORES, "KeptCommitSurvives", "A node with damaged stores recovers like an empty disk."),
+    KEPT_LOG_IS_FLOOR(
+            Bounds.DAMAGED_STORES, "GroupResumes", "Recovery awaits the uncommitted entries of damaged stores."),
+    KEPT_STORES_BLOCK_LOG(
+            Bounds.DAMAGED_STORES, "GroupResumes", "A node with damaged stores takes no snapshot's index."),
+    TRUST_DELETES_KEPT_STORES(
+            Bounds.TWO_WRONG_STORES, "DeletionHasCopy", "Damaged stores are deleted for a trusted replica."),
+    ABSENT_VOTER_SKIPS_VERIFICATION(
+            Bounds.UNREAD_DAMAGE, "DeletionHasCopy", "Beside a dead voter, rows are deleted for an unread source."),
     ENTRY_WAITS_FOR_FILE(Bounds.FULL_RECIPIENT, "ReplicasCatchUp", "A replica that lacks a table file stops applying."),
     REPLAY_IGNORES_STORED_ROWS(
             Bounds.REPLAYED_FILES, "ReplicasCatchUp", "A replayed batch is a gap although its file was ingested."),

@@ -10,6 +10,7 @@ enum Specification {
     RECOVERY_WITH_FOUR_NODES("recovery.pml", "NODES 4"),
     RECOVERY_WITH_FIVE_NODES("recovery.pml", "NODES 5"),
     REBUILD("rebuild.pml", "REPLICAS 3"),
+    REPLACEMENT("replacement.pml", "REPLICAS 3"),
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     PAUSE("pause.pml", "VOTERS 2"),

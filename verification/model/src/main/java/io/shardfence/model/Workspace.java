@@ -18,6 +18,7 @@ final class Workspace implements AutoCloseable {
             "membership.pml",
             "pause.pml",
             "rebuild.pml",
+            "replacement.pml",
             "tables.pml",
             "network.pml",
             "properties.pml",

@@ -10,11 +10,14 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
 import io.shardfence.protocol.wire.StartScrubCommand;
 import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.RaftLimits;
 import io.shardfence.raft.RaftOptions;
+import io.shardfence.routing.QueryResult;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -345,6 +348,32 @@ class ScrubTest {
         assertThat(node.isRunning()).isTrue();
     }
 
+    @Test
+    void laggingReplicaKeepsItsRowsForASalvageIfItsOnlySourceIsDamaged() {
+        startCluster(1, 3, FULL_PAGE_BYTES, RaftOptions.DEFAULT.withLimits(RaftLimits.TINY));
+        SimulatedNode source = getLeader();
+        SimulatedNode lagging = getFollowers().get(0);
+        SimulatedNode dead = getFollowers().get(1);
+        lagging.getProcess().pause();
+        cluster.getNetwork().isolateNodes(List.of(lagging.getId()));
+        for (int round = 0; round < 30; round++) {
+            simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        }
+        dead.getProcess().crash();
+        damageRow(source, 1);
+
+        cluster.getNetwork().unblockAllLinks();
+        lagging.getProcess().resume();
+
+        waitForStatus(status -> status.getDamagedReplicaCount() == 1);
+        assertThat(lagging.findShardState(0)).isNull();
+        SalvageRows request =
+                SalvageRows.newBuilder().setMaxBytes(FULL_PAGE_BYTES).build();
+        QueryResult result = simulation.awaitResult(
+                done -> cluster.startClient().client().salvageRows(0, lagging.getId(), request, 10_000, done));
+        assertThat(result.reply().getRowsCount()).isEqualTo(KEY_COUNT);
+    }
+
     /** One replica at a time loses a row silently, or is rebuilt from any peer, in any order with scrubs and restarts. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
@@ -389,10 +418,13 @@ class ScrubTest {
     }
 
     private void startCluster(long seed, int replicaCount, int pageBytes) {
+        startCluster(seed, replicaCount, pageBytes, RaftOptions.DEFAULT);
+    }
+
+    private void startCluster(long seed, int replicaCount, int pageBytes, RaftOptions options) {
         simulation = new Simulation(
                 seed,
-                new ClusterShape(
-                        3, replicaCount, 1, replicaCount, 8, 1, 4, false, pageBytes, 4_096, RaftOptions.DEFAULT),
+                new ClusterShape(3, replicaCount, 1, replicaCount, 8, 1, 4, false, pageBytes, 4_096, options),
                 RuleSet.PRODUCTION,
                 KEY_COUNT);
         cluster = simulation.getCluster();

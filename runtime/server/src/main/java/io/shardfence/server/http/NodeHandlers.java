@@ -13,10 +13,12 @@ import io.shardfence.protocol.wire.NodeReply;
 import io.shardfence.protocol.wire.RecoverReply;
 import io.shardfence.protocol.wire.RecoverRequest;
 import io.shardfence.protocol.wire.WaitingGroup;
+import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.server.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +38,13 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
     }
 
     List<WaitingGroup> getWaitingGroups() {
+        return describeWaitingGroups(waiting -> true);
+    }
+
+    private List<WaitingGroup> describeWaitingGroups(Predicate<WaitingReplica> filter) {
         RecoveryAdvice advice = new RecoveryAdvice(this::getNodeName, node -> false);
         return context.raftHost().getWaitingReplicas().stream()
+                .filter(filter)
                 .map(waiting -> advice.describeWait(context.node().id(), waiting))
                 .toList();
     }
@@ -74,15 +81,16 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
             throw new InvalidInputException("field 'trust_disks' must be true; if the disk of this node is old or"
                     + " empty, recovering without its peers loses acknowledged writes and commands");
         }
-        List<WaitingGroup> groups = getWaitingGroups();
+        Predicate<WaitingReplica> isTrusted = waiting -> context.raftHost().canTrustDisk(waiting.getGroup());
+        List<WaitingGroup> groups = describeWaitingGroups(isTrusted);
         Command record =
                 createAuditRecord(AdminHandlers.formatCaller(recover.getCaller(), request.clientHost()), groups);
-        Response response = Response.createJson(
-                200, RecoverReply.newBuilder().addAllRecoveredGroups(groups).build());
         return outbox.saveCommand(record)
                 .thenComposeAsync(
                         saved -> {
                             LOG.warn("{} overrides the recovery of {} replicas", request.clientHost(), groups.size());
+                            Response response = createRecoverResponse(
+                                    describeWaitingGroups(isTrusted), describeWaitingGroups(isTrusted.negate()));
                             context.raftHost().trustDisks();
                             CompletableFuture<Response> reply = new CompletableFuture<>();
                             outbox.sendCommand(record, () -> reply.complete(response));
@@ -93,6 +101,12 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                             return reply;
                         },
                         context.runtime());
+    }
+
+    private static Response createRecoverResponse(List<WaitingGroup> recovered, List<WaitingGroup> refused) {
+        RecoverReply.Builder reply =
+                RecoverReply.newBuilder().addAllRecoveredGroups(recovered).addAllRefusedGroups(refused);
+        return Response.createJson(200, reply.build());
     }
 
     private Command createAuditRecord(String caller, List<WaitingGroup> groups) {

@@ -15,12 +15,13 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +30,8 @@ public final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "identity.properties";
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-    private static final String LOG_DIRECTORY = "log";
-    private static final String STATE_DIRECTORY = "state";
+    static final String LOG_DIRECTORY = "log";
+    static final String STATE_DIRECTORY = "state";
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -88,11 +89,18 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     public ReplacedStores getReplacedStores() {
-        return new ReplacedStores(path, List.of(LOG_DIRECTORY, STATE_DIRECTORY));
+        return new ReplacedStores(path);
     }
 
     public Path getLogDirectory() {
         return path.resolve(LOG_DIRECTORY);
+    }
+
+    /** Throws if the log is gone although rows were flushed. A start would take all their replicas for removed ones. */
+    public void checkStoresArePresent() {
+        if (!hasFile(getLogDirectory(), ".log") && hasFile(path.resolve(STATE_DIRECTORY), ".sst")) {
+            throw StorageException.forCorruption(getLogDirectory() + " has no segment, but the state store has data");
+        }
     }
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
@@ -116,6 +124,16 @@ public final class DataDirectory implements AutoCloseable {
             lockChannel.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean hasFile(Path directory, String suffix) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.anyMatch(file -> file.toString().endsWith(suffix));
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (IOException e) {
+            throw new StorageException("cannot list " + directory, e);
         }
     }
 

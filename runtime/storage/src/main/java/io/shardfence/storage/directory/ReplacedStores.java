@@ -1,11 +1,19 @@
 package io.shardfence.storage.directory;
 
 import io.shardfence.config.DurableFiles;
+import io.shardfence.protocol.env.DamagedStores;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.rocks.DamagedStateReader;
+import io.shardfence.storage.segment.DamagedLogReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Replaces the log and the state store of a data directory by empty ones. A running node only makes the request, by creating
@@ -14,15 +22,19 @@ import java.util.List;
 public final class ReplacedStores {
     private static final String KEEP_REQUEST = "damaged.moving";
     private static final String DELETE_REQUEST = "discarded.moving";
+    private static final String RESTORE_REQUEST = "damaged.restoring";
+    private static final String KEEP_MARKER = "keep";
+    private static final DateTimeFormatter ARCHIVE_NAME = DateTimeFormatter.ofPattern(
+                    "'damaged-'yyyyMMdd'T'HHmmss'Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+    private static final List<String> STORE_NAMES = List.of(DataDirectory.LOG_DIRECTORY, DataDirectory.STATE_DIRECTORY);
 
     private final Path directory;
-    private final List<String> storeNames;
     private final Path keptPath;
     private final Path discardedPath;
 
-    ReplacedStores(Path directory, List<String> storeNames) {
+    ReplacedStores(Path directory) {
         this.directory = directory;
-        this.storeNames = storeNames;
         keptPath = directory.resolve("damaged");
         discardedPath = directory.resolve("discarded");
     }
@@ -40,6 +52,41 @@ public final class ReplacedStores {
         DurableFiles.createDirectories(directory.resolve(keepsStores ? KEEP_REQUEST : DELETE_REQUEST));
     }
 
+    /** The next start deletes the present stores, and runs on the kept ones. */
+    public void requestRestoration() throws IOException {
+        renameIfPresent(keptPath, directory.resolve(RESTORE_REQUEST));
+    }
+
+    public DamagedStores.Records readKeptRecords(KeyRange stateRange) {
+        return new DamagedStores.Records(
+                DamagedLogReader.readMetadata(keptPath.resolve(DataDirectory.LOG_DIRECTORY)),
+                DamagedStateReader.readValues(keptPath.resolve(DataDirectory.STATE_DIRECTORY), stateRange));
+    }
+
+    /** Reads both stores completely. */
+    public boolean areKeptStoresIntact() {
+        return DamagedLogReader.isIntact(keptPath.resolve(DataDirectory.LOG_DIRECTORY))
+                && DamagedStateReader.isIntact(keptPath.resolve(DataDirectory.STATE_DIRECTORY));
+    }
+
+    /** It does nothing if an operator has taken the kept stores away. */
+    public void preventDeletion() throws IOException {
+        if (hasKeptStores()) {
+            DurableFiles.createDirectories(keptPath.resolve(KEEP_MARKER));
+        }
+    }
+
+    public boolean isDeletionPrevented() {
+        return Files.exists(keptPath.resolve(KEEP_MARKER));
+    }
+
+    /** Moves the kept stores to a directory that no node uses, and returns it. */
+    public Path archiveKeptStores() throws IOException {
+        Path archive = directory.resolve(ARCHIVE_NAME.format(Instant.now()));
+        renameIfPresent(keptPath, archive);
+        return archive;
+    }
+
     public void deleteKeptStores() throws IOException {
         renameIfPresent(keptPath, discardedPath);
         DurableFiles.deleteDirectory(discardedPath);
@@ -48,14 +95,26 @@ public final class ReplacedStores {
     /** Must precede the opening of the stores. */
     void completeRequests() throws IOException {
         DurableFiles.deleteDirectory(discardedPath);
+        restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);
         moveStores(directory.resolve(DELETE_REQUEST), discardedPath);
         DurableFiles.deleteDirectory(discardedPath);
     }
 
+    private void restoreStores(Path request) throws IOException {
+        for (String name : STORE_NAMES) {
+            if (Files.exists(request.resolve(name))) {
+                DurableFiles.deleteDirectory(directory.resolve(name));
+                renameIfPresent(request.resolve(name), directory.resolve(name));
+                DurableFiles.syncDirectory(request);
+            }
+        }
+        DurableFiles.deleteDirectory(request);
+    }
+
     private void moveStores(Path request, Path target) throws IOException {
         if (Files.exists(request)) {
-            for (String name : storeNames) {
+            for (String name : STORE_NAMES) {
                 renameIfPresent(directory.resolve(name), request.resolve(name));
             }
             DurableFiles.syncDirectory(request);

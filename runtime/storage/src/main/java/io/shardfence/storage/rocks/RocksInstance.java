@@ -62,6 +62,7 @@ final class RocksInstance implements AutoCloseable {
     RocksDB openDatabase() {
         try {
             DurableFiles.createDirectories(directory);
+            ManifestCheck.checkManifest(directory);
             RocksDB database = registerResource(RocksDB.open(options, directory.toString()));
             BackgroundWork.addDatabase(database);
             return database;

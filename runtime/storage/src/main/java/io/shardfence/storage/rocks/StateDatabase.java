@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BlockBasedTableConfig;
@@ -60,6 +61,9 @@ final class StateDatabase {
     private static final double MAX_TRASH_RATIO = 1000;
     private static final int CHECKPOINT_OPEN_FILE_COUNT = 64;
     private static final int MAX_SKIPPED_KEY_COUNT = 2_048;
+    /** The second is for the manifest and CURRENT. */
+    private static final Pattern FAILED_READ = Pattern.compile("While pread|While reading file sequentially");
+
     private static final ByteBuffer EMPTY_BUFFER = ByteBuffer.allocateDirect(0);
 
     final Path directory;
@@ -153,7 +157,9 @@ final class StateDatabase {
         return status != null
                 && (status.getCode() == Status.Code.Corruption
                         || (status.getCode() == Status.Code.IOError
-                                && String.valueOf(status.getState()).contains("While pread")));
+                                && FAILED_READ
+                                        .matcher(String.valueOf(status.getState()))
+                                        .find()));
     }
 
     static boolean hasCode(RocksDBException error, Status.Code code) {

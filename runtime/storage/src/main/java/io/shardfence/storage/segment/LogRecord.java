@@ -89,6 +89,20 @@ record LogRecord(Type type, int group, long index, long term, ByteString payload
                         input.array(), input.arrayOffset() + offset + HEADER_BYTES, payloadSize));
     }
 
+    /** Returns the offset of the first valid BEGIN_BATCH from {@code firstOffset} on, or -1. */
+    static int findBatch(ByteBuffer input, int firstOffset, long salt) {
+        byte firstSaltByte = (byte) (salt >>> 56);
+        for (int offset = firstOffset; offset <= input.limit() - HEADER_BYTES; offset++) {
+            if (input.get(offset + TERM_OFFSET) == firstSaltByte && input.getLong(offset + TERM_OFFSET) == salt) {
+                LogRecord record = decode(input, offset, salt);
+                if (record != null && record.type() == Type.BEGIN_BATCH) {
+                    return offset;
+                }
+            }
+        }
+        return -1;
+    }
+
     private static int computeChecksum(ByteBuffer buffer, int offset, int size, long salt) {
         CRC32C checksum = new CRC32C();
         checksum.update(buffer.slice(offset + CHECKSUM_BYTES, size - CHECKSUM_BYTES));

@@ -15,32 +15,44 @@ import java.util.stream.Stream;
 /** Rebuilds the index from the segment files, and tells a torn tail from corruption. */
 final class LogRecovery {
     private final LogIndex index = new LogIndex();
+    private final boolean usesSummaries;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     /** The offset in the current segment below which a sync is known to have succeeded. */
     private int syncedOffset;
 
-    private LogRecovery() {}
+    private LogRecovery(boolean usesSummaries) {
+        this.usesSummaries = usesSummaries;
+    }
 
     /** Afterwards the newest segment, if any, is durable and ends with its last valid record other than END_SEGMENT. */
     static LogIndex recoverIndex(Path directory) throws IOException {
-        LogRecovery recovery = new LogRecovery();
+        LogRecovery recovery = new LogRecovery(true);
+        if (recovery.replaySegments(directory) > 0) {
+            recovery.repairTail(recovery.index.segments.getNewest());
+        }
+        return recovery.index;
+    }
+
+    /** Reads every record without changing a file, and returns the number of segments. */
+    static int verifySegments(Path directory) throws IOException {
+        return new LogRecovery(false).replaySegments(directory);
+    }
+
+    private int replaySegments(Path directory) throws IOException {
         List<Segment> segments = listSegments(directory);
         for (int i = 0; i < segments.size(); i++) {
             Segment segment = segments.get(i);
             if (segment.number != segments.get(0).number + i) {
                 throw StorageException.forCorruption("the log segment before " + segment.path + " is missing");
             }
-            recovery.replaySegment(segment, i == segments.size() - 1);
+            replaySegment(segment, i == segments.size() - 1);
         }
-        recovery.index.groups.forEach((id, group) -> checkComplete(directory, id, group));
-        if (!segments.isEmpty()) {
-            recovery.repairTail(recovery.index.segments.getNewest());
-        }
-        return recovery.index;
+        index.groups.forEach((id, group) -> checkComplete(directory, id, group));
+        return segments.size();
     }
 
-    private static List<Segment> listSegments(Path directory) throws IOException {
+    static List<Segment> listSegments(Path directory) throws IOException {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.map(Segment::parsePath)
                     .filter(Objects::nonNull)
@@ -52,7 +64,7 @@ final class LogRecovery {
     /** A segment is synced up to its END_SEGMENT before the next one is created, so only the newest may be torn. */
     private void replaySegment(Segment segment, boolean newest) throws IOException {
         index.segments.add(segment);
-        segment.summaryRequested = !newest && SegmentSummary.replay(segment, index);
+        segment.summaryRequested = usesSummaries && !newest && SegmentSummary.replay(segment, index);
         if (segment.summaryRequested) {
             return;
         }
@@ -74,16 +86,13 @@ final class LogRecovery {
 
     /** Returns whether a later batch states that the bytes at {@code invalidOffset} had been synced. */
     private boolean wasDurable(Segment segment, int invalidOffset) {
-        byte[] bytes = buffer.array();
-        byte firstSaltByte = (byte) (segment.salt >>> 56);
-        int lastOffset = buffer.limit() - LogRecord.HEADER_BYTES;
-        for (int offset = invalidOffset + 1; offset <= lastOffset; offset++) {
-            if (bytes[offset + LogRecord.TERM_OFFSET] == firstSaltByte
-                    && buffer.getLong(offset + LogRecord.TERM_OFFSET) == segment.salt) {
-                LogRecord record = LogRecord.decode(buffer, offset, segment.salt);
-                if (record != null && record.type() == LogRecord.Type.BEGIN_BATCH && record.index() > invalidOffset) {
-                    return true;
-                }
+        for (int offset = LogRecord.findBatch(buffer, invalidOffset + 1, segment.salt);
+                offset >= 0;
+                offset = LogRecord.findBatch(buffer, offset + 1, segment.salt)) {
+            if (Objects.requireNonNull(LogRecord.decode(buffer, offset, segment.salt))
+                            .index()
+                    > invalidOffset) {
+                return true;
             }
         }
         return false;

@@ -2,6 +2,7 @@ package io.shardfence.simulator.cluster;
 
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.fakes.DiskFailureException;
+import io.shardfence.fakes.FakeDamagedStores;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeLogStore;
 import io.shardfence.fakes.FakePort;
@@ -11,6 +12,7 @@ import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.BackupWorkers;
+import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -155,6 +157,7 @@ public final class SimulatedNode {
     public boolean isRecovered(Topology topology) {
         if (!isRunning()
                 || disk.hasCorruptRange()
+                || disk.getKeptDisk() != null
                 || !getRaftHost().getWaitingReplicas().isEmpty()
                 || !getRaftHost().describeRebuilds().isEmpty()) {
             return false;
@@ -194,6 +197,12 @@ public final class SimulatedNode {
         return "node " + getId();
     }
 
+    private void restartOnDisk(FakeDisk replacement) {
+        cluster.getTimeline().addLine(() -> this + " exchanges its stores");
+        replaceDisk(replacement);
+        cluster.getScheduler().schedule(0, this::start);
+    }
+
     private void startLogic(FakePort port) {
         Environment env = port.createEnvironment(cluster.createTracer(this));
         disk.setProbeListener(cluster::hitProbe);
@@ -206,11 +215,13 @@ public final class SimulatedNode {
         RuleSet rules = cluster.getRules();
         RaftOptions options = cluster.getShape().raftOptions().withRecoveryRules(rules.createRecoveryRules());
         ClusterSpec spec = cluster.getClusterFile();
+        DamagedStores damagedStores = new FakeDamagedStores(disk, process, this::restartOnDisk);
         if (isCoordinator()) {
-            boolean bootstrap = cluster.getTopology().getVersion() == 0;
+            boolean bootstrap = cluster.getTopology().getVersion() == 0 && !damagedStores.hasKeptStores();
             coordinator = new CoordinatorNode(
                     env, logStore, stateStore, spec, bootstrap, rules.createCoordinatorRules(), options);
             port.addEndpoint(coordinator);
+            coordinator.enableStoreReplacement(damagedStores);
             coordinator.start();
         } else {
             server = new ServerNode(
@@ -222,6 +233,7 @@ public final class SimulatedNode {
                     rules.createShardRules(cluster.getShape()),
                     options);
             port.addEndpoint(server);
+            server.enableStoreReplacement(damagedStores);
             server.start();
         }
     }

@@ -23,6 +23,10 @@ final class WrongDisks {
     private static final long DAMAGE_READ_INTERVAL_MS = 200;
     private static final int MAX_COPY_COUNT = 4;
     private static final int MIN_GROUP_SIZE = 3;
+    /** Damage in a file that all replicas share makes the server replace its stores. */
+    private static final double SHARED_FILE_PROBABILITY = 0.25;
+
+    private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -72,13 +76,20 @@ final class WrongDisks {
         return installDisk(node, new FakeDisk(cluster.getScheduler()));
     }
 
-    /** The node stops when it detects the damage. The fault ends when an operator gives it an empty disk. */
+    /** The node stops when it detects the damage. At the fault's end it moves its stores aside, which may be readable again. If it
+     * already keeps some, an operator gives it an empty disk. */
     Runnable corruptDisk(SimulatedNode node) {
         damagedNodes.put(node.getInfo().getRole(), node);
         node.getDisk().corrupt();
         return () -> {
-            if (node.getDisk().isCorrupt()) {
+            FakeDisk disk = node.getDisk();
+            if (disk.isCorrupt() && disk.getKeptDisk() != null) {
                 installEmptyDisk(node).run();
+            } else if (disk.isCorrupt()) {
+                if (random.nextBoolean()) {
+                    disk.clearCorruption();
+                }
+                installDisk(node, disk.moveStoresAside()).run();
             }
         };
     }
@@ -91,7 +102,8 @@ final class WrongDisks {
         damagedNodes.put(node.getInfo().getRole(), node);
         KeyRange range = RaftHost.getGroupRange(
                 Draws.pickOne(random, node.getShardViews()).shard());
-        node.getDisk().corruptRangeForAsynchronousReads(range);
+        node.getDisk()
+                .corruptRangeForAsynchronousReads(Draws.drawChance(random, SHARED_FILE_PROBABILITY) ? ALL_KEYS : range);
         return () -> readUntilRepaired(node, range);
     }
 

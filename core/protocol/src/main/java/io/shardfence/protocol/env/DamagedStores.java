@@ -1,0 +1,34 @@
+package io.shardfence.protocol.env;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The log and the state store that a node has moved aside because it could not run on them, and the restarts that exchange
+ * stores. A restart never returns. Callbacks run on the logic thread, and never within the call.
+ */
+public interface DamagedStores {
+    boolean hasKeptStores();
+
+    /** Returns whatever is readable of the kept stores' records. It waits for the disk, so it is only for the start. */
+    Records readRecords(KeyRange stateRange);
+
+    /** Reads the kept stores completely. {@code onIntact} gets their records if it met no damage, and {@code onEnd} follows. */
+    void verifyKeptStores(KeyRange stateRange, Consumer<Records> onIntact, Runnable onEnd);
+
+    /** Durably makes {@link #releaseKeptStores} rename the kept stores instead of deleting them. */
+    void preventDeletion();
+
+    /** Deletes the kept stores. Afterwards {@link #hasKeptStores} is false. */
+    void releaseKeptStores(Runnable onReleased);
+
+    /** Deletes the present stores, and restarts the node on the kept ones. */
+    void restartWithKeptStores();
+
+    /** Deletes the present stores, and restarts the node. */
+    void restartWithEmptyStores();
+
+    /** The last {@link LogStore#saveMetadata metadata} of each group, and the state store's values by their keys. */
+    record Records(Map<Integer, ByteString> logMetadata, Map<ByteString, ByteString> stateValues) {}
+}

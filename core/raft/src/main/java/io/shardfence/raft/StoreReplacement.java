@@ -1,0 +1,182 @@
+package io.shardfence.raft;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.env.DamagedStores;
+import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftCheckpoint;
+import io.shardfence.protocol.wire.RaftHardState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are deleted only
+ * after peers have shown that they hold every row. See journal/store-replacement.md.
+ */
+final class StoreReplacement {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreReplacement.class);
+    private static final long CHECK_INTERVAL_MS = 250;
+
+    /** It also limits the rate of restarts on a disk whose reads fail intermittently. */
+    private static final long VERIFICATION_INTERVAL_MS = 15_000;
+
+    private final HostContext host;
+    private final DamagedStores stores;
+    private final Supplier<Optional<List<Integer>>> assignedGroups;
+    private final Map<Integer, RaftAppliedState> keptCommits = new TreeMap<>();
+    private Phase phase = Phase.NO_KEPT_STORES;
+    private long nextVerificationMs;
+    private boolean deletionPrevented;
+
+    private enum Phase {
+        NO_KEPT_STORES,
+        KEEPING_STORES,
+        RELEASING_STORES
+    }
+
+    /** {@code assignedGroups} supplies nothing until the topology is known. */
+    StoreReplacement(HostContext host, DamagedStores stores, Supplier<Optional<List<Integer>>> assignedGroups) {
+        this.host = host;
+        this.stores = stores;
+        this.assignedGroups = assignedGroups;
+    }
+
+    /** Must precede the start of the groups. */
+    void start() {
+        if (stores.hasKeptStores()) {
+            // The disk may have no space for a second copy of the rows.
+            LOG.warn("damaged/ stays, and no rows are fetched, until each of its groups has an intact replica");
+            phase = Phase.KEEPING_STORES;
+            host.storeDamaged = true;
+            nextVerificationMs = host.getNowMs() + VERIFICATION_INTERVAL_MS;
+            loadCommits(stores.readRecords(StorageFormat.getCheckpointRange()));
+        }
+        host.scheduler.repeat(CHECK_INTERVAL_MS, this::checkStores);
+    }
+
+    boolean hasKeptStores() {
+        return phase != Phase.NO_KEPT_STORES;
+    }
+
+    /** Returns the last entry of {@code group} that the kept stores call committed. Its index is 0 if there is none. */
+    RaftAppliedState getKeptCommit(int group) {
+        return keptCommits.getOrDefault(group, RaftAppliedState.getDefaultInstance());
+    }
+
+    /** After an override of recovery, no replica is known to hold all that the kept stores do. */
+    void preventDeletion() {
+        if (phase == Phase.KEEPING_STORES && !deletionPrevented) {
+            deletionPrevented = true;
+            stores.preventDeletion();
+        }
+    }
+
+    /** An override or a restore of volumes has made {@code group} go on without this node, so its log may never reach the kept commit. */
+    void abandonCommit(int group) {
+        preventDeletion();
+        keptCommits.remove(group);
+    }
+
+    private void loadCommits(DamagedStores.Records records) {
+        records.logMetadata().forEach((group, metadata) -> {
+            RaftHardState state = HardState.decode(metadata);
+            recordCommit(group, state.getCommitIndex(), state.getCommitTerm());
+        });
+        records.stateValues().forEach((key, value) -> {
+            RaftAppliedState applied = parseCheckpoint(value).getApplied();
+            recordCommit(StorageFormat.decodeGroup(key.toByteArray()), applied.getIndex(), applied.getTerm());
+        });
+    }
+
+    private void recordCommit(int group, long index, long term) {
+        if (index > getKeptCommit(group).getIndex()) {
+            keptCommits.put(
+                    group,
+                    RaftAppliedState.newBuilder().setIndex(index).setTerm(term).build());
+        }
+    }
+
+    private void checkStores() {
+        if (host.sealed) {
+            return;
+        }
+        if (phase == Phase.KEEPING_STORES) {
+            checkKeptStores();
+        } else if (phase == Phase.NO_KEPT_STORES
+                && host.storeDamaged
+                && assignedGroups.get().orElseGet(() -> List.copyOf(host.groups.keySet())).stream()
+                        .map(group -> host.groups.get((int) group))
+                        .filter(Objects::nonNull)
+                        .allMatch(StoreReplacement::prepareToDiscard)) {
+            LOG.warn("all other replicas are intact, so the node deletes its damaged stores and restarts");
+            stores.restartWithEmptyStores();
+        }
+    }
+
+    private void checkKeptStores() {
+        if (assignedGroups
+                .get()
+                .filter(groups -> groups.stream().allMatch(this::hasIntactCopy))
+                .isPresent()) {
+            phase = Phase.RELEASING_STORES;
+            stores.releaseKeptStores(this::onStoresReleased);
+        } else if (host.getNowMs() >= nextVerificationMs && hasOnlyEmptyLogs()) {
+            nextVerificationMs = Long.MAX_VALUE;
+            stores.verifyKeptStores(
+                    StorageFormat.getCheckpointRange(),
+                    this::onStoresIntact,
+                    () -> nextVerificationMs = host.getNowMs() + VERIFICATION_INTERVAL_MS);
+        }
+    }
+
+    private void onStoresReleased() {
+        phase = Phase.NO_KEPT_STORES;
+        host.storeDamaged = false;
+        keptCommits.clear();
+        host.groups.values().forEach(group -> group.intactCopies.clearOffers());
+    }
+
+    /** The read error has passed. To its groups the node returns with an old disk, instead of an empty one. */
+    private void onStoresIntact(DamagedStores.Records records) {
+        if (phase == Phase.KEEPING_STORES && !host.sealed && hasOnlyEmptyLogs() && !isStateOutdated(records)) {
+            LOG.warn("the stores in damaged/ are readable again, so the node restarts with them");
+            stores.restartWithKeptStores();
+        }
+    }
+
+    private static boolean isStateOutdated(DamagedStores.Records records) {
+        return records.logMetadata().entrySet().stream().anyMatch(log -> {
+            RaftHardState state = HardState.decode(log.getValue());
+            ByteString value = records.stateValues()
+                    .getOrDefault(ByteString.copyFrom(StorageFormat.getCheckpointKey(log.getKey())), ByteString.EMPTY);
+            return StorageFormat.isStateOutdated(parseCheckpoint(value), state, state.getBaseIndex());
+        });
+    }
+
+    /** The first entry is the same on all founders. */
+    private boolean hasOnlyEmptyLogs() {
+        return host.groups.values().stream().allMatch(group -> group.log.getLastIndex() <= 1);
+    }
+
+    private boolean hasIntactCopy(int group) {
+        return host.groups.containsKey(group)
+                && host.groups.get(group).intactCopies.hasAnyCopy();
+    }
+
+    /** Stops the replica, and returns whether every other voter has an intact copy, so that it may lose its disk. */
+    private static boolean prepareToDiscard(RaftGroup group) {
+        group.requestRebuild();
+        // A replica without any entry knows no voters, and has acknowledged nothing.
+        return group.log.getLastIndex() == 0 || group.intactCopies.hasCopyOnEveryPeer();
+    }
+
+    private static RaftCheckpoint parseCheckpoint(ByteString value) {
+        return Protos.parse(RaftCheckpoint.parser(), value);
+    }
+}

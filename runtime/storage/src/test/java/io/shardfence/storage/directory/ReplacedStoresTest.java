@@ -1,0 +1,186 @@
+package io.shardfence.storage.directory;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ClusterFileBuilder;
+import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.env.DamagedStores;
+import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.StorageException;
+import io.shardfence.storage.TaskQueue;
+import io.shardfence.storage.rocks.RocksStateStore;
+import io.shardfence.storage.segment.SegmentedLogStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplacedStoresTest {
+    private static final byte[] KEY = {1};
+    private static final KeyRange RANGE = KeyRange.createClosed(KEY, KEY);
+    private static final ByteString LAST_VALUE = ByteString.copyFromUtf8("value 2");
+
+    private final TaskQueue tasks = new TaskQueue();
+    private ClusterFile file;
+    private Path path;
+    private int lastFlushOffset;
+
+    @BeforeEach
+    void writeStores(@TempDir Path directory) throws IOException {
+        file = new ClusterFileBuilder(directory.resolve("cluster.yaml"))
+                .addNode(NodeEntry.Role.COORDINATOR, "127.0.0.1", "", 1, 2, 0)
+                .addNode(NodeEntry.Role.SERVER, "127.0.0.1", "", 3, 4, 5)
+                .setReplicaCount(1)
+                .build();
+        try (DataDirectory data = openDirectory();
+                SegmentedLogStore log = data.openLogStore(tasks);
+                RocksStateStore state = data.openStateStore(tasks)) {
+            path = data.getPath();
+            for (int round = 0; round < 3; round++) {
+                ByteString value = ByteString.copyFromUtf8("value " + round);
+                lastFlushOffset = (int) Files.size(findManifest());
+                log.saveMetadata(7, value);
+                tasks.waitForCallback(log::sync);
+                state.put(KEY, value.toByteArray());
+                tasks.waitForCallback(state::flush);
+            }
+        }
+    }
+
+    @Test
+    void recordsBehindDamageInTheLogAreRead() throws IOException {
+        Path segment = listFiles("log", ".log").get(0);
+        flipBit(segment, Files.readString(segment, ISO_8859_1).indexOf("value 0"));
+
+        ReplacedStores stores = moveStoresAside();
+
+        assertThat(stores.areKeptStoresIntact()).isFalse();
+        assertThat(stores.readKeptRecords(RANGE))
+                .isEqualTo(
+                        new DamagedStores.Records(Map.of(7, LAST_VALUE), Map.of(ByteString.copyFrom(KEY), LAST_VALUE)));
+    }
+
+    @Test
+    void damagedTableFileIsNotIntact() throws IOException {
+        flipBit(listFiles("state", ".sst").get(0), 3);
+
+        assertThat(moveStoresAside().areKeptStoresIntact()).isFalse();
+    }
+
+    @Test
+    void intactStoresReplaceTheEmptyOnes() throws IOException {
+        ReplacedStores stores = moveStoresAside();
+        assertThat(stores.areKeptStoresIntact()).isTrue();
+
+        stores.requestRestoration();
+
+        try (DataDirectory data = openDirectory();
+                SegmentedLogStore log = data.openLogStore(tasks);
+                RocksStateStore state = data.openStateStore(tasks)) {
+            assertThat(stores.hasKeptStores()).isFalse();
+            assertThat(log.recover().get(0).metadata()).isEqualTo(LAST_VALUE);
+            assertThat(state.get(KEY)).isEqualTo(LAST_VALUE.toByteArray());
+        }
+    }
+
+    @Test
+    void wrongLengthInTheManifestIsCorruptionAndDeletesNoTableFile() throws IOException {
+        List<Path> tables = listFiles("state", ".sst");
+        flipBit(findManifest(), lastFlushOffset + 5);
+
+        expectCorruption("has a wrong length");
+
+        assertThat(listFiles("state", ".sst")).isEqualTo(tables);
+    }
+
+    @Test
+    void tornEndOfTheManifestIsNoCorruption() throws IOException {
+        Files.write(findManifest(), Arrays.copyOf(Files.readAllBytes(findManifest()), lastFlushOffset + 9));
+
+        try (DataDirectory data = openDirectory();
+                RocksStateStore state = data.openStateStore(tasks)) {
+            assertThat(state.get(KEY)).asString(ISO_8859_1).isEqualTo("value 1");
+        }
+    }
+
+    @Test
+    void missingManifestIsCorruption() throws IOException {
+        Files.delete(findManifest());
+
+        expectCorruption("is missing");
+    }
+
+    @Test
+    void unreadableManifestIsCorruption() throws IOException {
+        Path manifest = findManifest();
+        Files.delete(manifest);
+        // A directory opens, and each read of it fails.
+        Files.createDirectory(manifest);
+
+        expectCorruption("While reading file sequentially");
+    }
+
+    @Test
+    void missingLogBesideTableFilesIsCorruption() throws IOException {
+        Files.delete(listFiles("log", ".log").get(0));
+
+        try (DataDirectory data = openDirectory()) {
+            assertThatThrownBy(data::checkStoresArePresent)
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            e -> assertThat(e.isCorruption()).isTrue());
+        }
+    }
+
+    private void expectCorruption(String text) {
+        try (DataDirectory data = openDirectory()) {
+            assertThatThrownBy(() -> data.openStateStore(tasks))
+                    .hasMessageContaining(text)
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            e -> assertThat(e.isCorruption()).isTrue());
+        }
+    }
+
+    private ReplacedStores moveStoresAside() throws IOException {
+        new ReplacedStores(path).requestReplacement(true);
+        try (DataDirectory data = openDirectory()) {
+            data.openLogStore(tasks).close();
+            data.openStateStore(tasks).close();
+            return data.getReplacedStores();
+        }
+    }
+
+    private DataDirectory openDirectory() {
+        return DataDirectory.open(file, file.getNode("server-1"));
+    }
+
+    private Path findManifest() throws IOException {
+        return path.resolve("state")
+                .resolve(Files.readString(path.resolve("state/CURRENT")).strip());
+    }
+
+    private List<Path> listFiles(String store, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(path.resolve(store))) {
+            return files.filter(name -> name.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static void flipBit(Path target, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(target);
+        bytes[offset] ^= 0x40;
+        Files.write(target, bytes);
+    }
+}
