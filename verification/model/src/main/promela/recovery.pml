@@ -24,13 +24,15 @@ bool changesMembership;
 bool lowersFloor;
 bool revokesVoter;      /* once: two of three voters revoke the incarnation of the third */
 bool shutsDownCleanly;  /* once: node 0 writes a shutdown token, and that disk is copied */
+bool hasRevokedVoter;   /* node 2 was revoked */
+bool cancelsToken;      /* the other two get a proof that holds once that token is cancelled */
 bool hasRemovedVoter;   /* node 3 has replaced node 0, and answers carry committed positions */
 
 mtype = {
   OneLeaderPerTerm,
   CommittedEntrySurvives,
   RecoveredReplicaLeads, RecoveryFollowsMembership, /* reachability goals */
-  OldDiskRecoversFromOnePeer, TokenResumesReplica
+  OldDiskRecoversFromOnePeer, OldDiskRecoversDuringRepair, TokenResumesReplica
 };
 mtype = {
   old_disk_votes,             /* no recovery at all */
@@ -43,6 +45,7 @@ mtype = {
   revocation_precedes_entries, /* the proof is issued although the follower lacks an entry */
   revocation_outlives_return, /* the proof holds although the revoked voter has recovered */
   token_is_reusable,
+  token_is_not_cancelled,     /* a proof is used while its voter can still resume */
   token_ignores_later_start,  /* a token resumes an incarnation that a peer knows to be obsolete */
   vote_names_no_incarnation   /* a vote for an earlier incarnation of the candidate counts */
 };
@@ -61,6 +64,7 @@ typedef Entry {
   byte term;
   byte ancestors;        /* bit set of entries, itself included */
   byte voters;
+  byte origin;           /* the earliest membership since which no voter was removed */
   byte membership        /* the entry that set the voters */
 }
 typedef Replica {
@@ -81,14 +85,14 @@ typedef Replica {
 typedef Request { byte origin; byte term; byte log }
 
 /* `restarts` are those of the revoked node that the survivors knew, the revocation included. */
-typedef Proof { byte node; byte restarts; byte membership }
+typedef Proof { byte node; byte restarts; byte membership; bool namesToken }
 typedef Disk { byte term; bool hasVoted; byte log; byte knownRestarts }
 
 Proof proof;
 byte revocation;            /* its bit among the restarts */
 byte revokedRestarts;
 Disk tokenDisk;
-bool isTokenUsed, isTokenGranted, isTokenDiskRestored;
+bool isTokenCancelled, isTokenUsed, isTokenGranted, isTokenDiskRestored;
 Entry entries[ENTRIES];
 Replica replicas[NODES];
 Request oldRequest;
@@ -155,6 +159,7 @@ inline appendEntry(n, newVoters) {
   entries[entryCount].ancestors = entries[replicas[n].log].ancestors | BIT(entryCount);
   entries[entryCount].voters = newVoters;
   entries[entryCount].membership = (newVoters == votersOf(n) -> membershipOf(replicas[n].log) : entryCount);
+  entries[entryCount].origin = ((votersOf(n) & ~(newVoters)) == 0 -> entries[replicas[n].log].origin : entryCount);
   replicas[n].log = entryCount;
   entryCount++;
   assumeRole(n, leader);
@@ -274,7 +279,7 @@ inline actOnQuorum(n) {
 /* ---- Recovery ---- */
 
 /* The first restart is of node 0. That loses no behaviour, because the first leader is any node. */
-#define canRestart(n) (restartCount < maxRestarts && (n == 0 || restartCount > 0))
+#define canRestart(n) (restartCount < maxRestarts && (n == 0 || restartCount > 0 || cancelsToken))
 inline Restart(n) {
   printf("STEP Restart node=%d\n", n);
   restartsOf[n] = restartsOf[n] | BIT(restartCount);
@@ -325,7 +330,6 @@ inline reportCommit(responder, n) {
  */
 #define knownRestartsOf(n, observer) (replicas[observer].knownRestarts & restartsOf[n])
 #define knowsLaterIncarnation(peer, n) ((knownRestartsOf(n, peer) & ~replicas[n].knownRestarts) != 0)
-#define isSurvivor(n) (n != proof.node && CONTAINS(entries[proof.membership].voters, n))
 #define canAnswer(peer, n) \
   (peer != n && !CONTAINS(replicas[n].answers, peer) \
    && (replicas[peer].phase != RESUMING || isTokenGranted) \
@@ -335,8 +339,8 @@ inline Answer(responder, n, reportedLog) {
   printf("STEP Answer node=%d to=%d term=%d last_entry=%d\n", responder, n, replicas[responder].term, reportedLog);
   replicas[responder].knownRestarts = replicas[responder].knownRestarts | knownRestartsOf(n, n);
   /* A survivor that knows the revocation may hold the proof: from its disk, the leader or an answer. */
-  replicas[n].answerHasProof = replicas[n].answerHasProof ||
-      (proof.restarts != 0 && isSurvivor(responder) && (replicas[responder].knownRestarts & revocation) != 0);
+  replicas[n].answerHasProof = replicas[n].answerHasProof || (proof.namesToken && responder != proof.node) ||
+      (proof.restarts != 0 && responder != proof.node && (replicas[responder].knownRestarts & revocation) != 0);
   /* A peer that has restarted since its answer may have forgotten this incarnation. */
   known = replicas[responder].knownRestarts & ~replicas[n].knownRestarts;
   FOR_EACH(each, NODES) {
@@ -356,10 +360,13 @@ inline Answer(responder, n, reportedLog) {
 #define bestLog(n) newerLog(replicas[n].log, replicas[n].bestAnswer)
 #define recoveryVoters(n) \
   (HAS_RACE(recovery_keeps_membership) -> votersOf(n) : entries[bestLog(n)].voters)
+/* The proof stands in for the revoked voter's answer, while that voter's own recovery needs every peer. */
 #define hasProofInForce(n) \
-  (replicas[n].answerHasProof && isSurvivor(n) \
+  (replicas[n].answerHasProof && n != proof.node && CONTAINS(recoveryVoters(n), n) \
    && (knownRestartsOf(proof.node, n) == proof.restarts || HAS_RACE(revocation_outlives_return)) \
-   && membershipOf(bestLog(n)) == proof.membership)
+   && (!proof.namesToken || isTokenCancelled || HAS_RACE(token_is_not_cancelled)) \
+   && entries[bestLog(n)].origin == proof.membership && COUNT(recoveryVoters(n)) <= 4 \
+   && isMajority(replicas[n].answers | BIT(proof.node), recoveryVoters(n)))
 #define canAcceptFloor(n) \
   (replicas[n].answers != 0 && replicas[n].phase != RESUMING && reachesReportedCommit(n, bestLog(n)) \
    && (isMajority(replicas[n].answers, recoveryVoters(n)) || hasProofInForce(n) \
@@ -368,6 +375,8 @@ inline AcceptFloor(n) {
   printf("STEP AcceptFloor node=%d term=%d last_entry=%d\n", n, replicas[n].term, bestLog(n));
   markGoal(RecoveryFollowsMembership, recoveryVoters(n) != votersOf(n));
   markGoal(OldDiskRecoversFromOnePeer, COUNT(replicas[n].answers) == 1 && !hasEntry(replicas[n].log, committedEntry));
+  markGoal(OldDiskRecoversDuringRepair,
+      COUNT(recoveryVoters(n)) == 4 && COUNT(replicas[n].answers) == 2 && !hasEntry(replicas[n].log, committedEntry));
   /* An earlier incarnation may have voted in this term. */
   replicas[n].hasVoted =
       replicas[n].hasVoted || (replicas[n].phase == ASKING && !HAS_RACE(votes_in_recovered_term));
@@ -455,6 +464,24 @@ inline Resume(n) {
   enterPhase(n, COMPLETE)
 }
 
+/* Node 0 announced its token and incarnation as it shut down. It may have started again since then. */
+#define canIssueTokenProof(n, peer) \
+  (cancelsToken && tokenDisk.term != 0 && !proof.namesToken && isIdleLeader(n) && COUNT(votersOf(n)) == 3 \
+   && votersOf(n) == (BIT(n) | BIT(peer) | BIT(0)) \
+   && replicas[peer].term == replicas[n].term && hasEnoughAnswers(peer) && replicas[peer].log == replicas[n].log)
+inline IssueTokenProof(n, peer) {
+  printf("STEP IssueTokenProof node=%d follower=%d\n", n, peer);
+  proof.namesToken = true;
+  proof.restarts = tokenDisk.knownRestarts & restartsOf[0];
+  proof.membership = membershipOf(replicas[n].log)
+}
+
+inline CancelToken(n) {
+  printf("STEP CancelToken node=%d\n", n);
+  isTokenUsed = true;
+  isTokenCancelled = true
+}
+
 /* ---- Drivers ---- */
 
 proctype Node(byte n) {
@@ -469,6 +496,7 @@ proctype Node(byte n) {
   :: ACTION(canShutDown(n), RestartCleanly(n))
   :: ACTION(canRestoreTokenDisk(n), RestoreTokenDisk(n))
   :: ACTION(canRedeemToken(n), RedeemToken(n))
+  :: ACTION(proof.namesToken && replicas[n].answerHasProof && !isTokenUsed, CancelToken(n))
   :: ACTION(canResume(n), Resume(n))
   od
 }
@@ -482,6 +510,7 @@ proctype Pair(byte n; byte peer) {
          Vote(n, peer, replicas[peer].term, true))
   :: ACTION(canPropose(n) && changesMembership && COUNT(toggled(n, peer)) >= 3, Propose(n, toggled(n, peer)))
   :: ACTION(canRevoke(n, peer), Revoke(n, peer))
+  :: ACTION(canIssueTokenProof(n, peer), IssueTokenProof(n, peer))
   :: ACTION(canIssueProof(n, peer), IssueProof(n, peer))
   :: ACTION(canAnswer(peer, n), Answer(peer, n, replicas[peer].log))
   :: ACTION(canAnswer(peer, n) && replicas[peer].phase == CATCHING_UP, Answer(peer, n, replicas[peer].floor))
@@ -501,6 +530,13 @@ inline replaceFirstVoter() {
   isQuorum = false;
   Propose(1, 14); Append(3, 2); actOnQuorum(1);
   RestartWithOldDisk(0, 0); Answer(3, 0, 2)
+}
+
+inline revokeThirdVoter(first, second) {
+  replicas[first].role = leader;
+  Revoke(second, 2); IssueProof(first, second);
+  /* A learner's first recovery needs both survivors. */
+  replicas[3].knownRestarts = revocation
 }
 
 init {
@@ -529,8 +565,10 @@ init {
     }
     /* By symmetry, the first leader is the node that restarts first, or one other node. */
     if
-    :: !hasRemovedVoter && CONTAINS(initialVoters, 0) -> replicas[0].role = leader
-    :: !hasRemovedVoter -> replicas[1].role = leader
+    :: !hasRemovedVoter && !hasRevokedVoter && CONTAINS(initialVoters, 0) -> replicas[0].role = leader
+    :: !hasRemovedVoter && !hasRevokedVoter -> replicas[1].role = leader
+    :: ACTION(hasRevokedVoter, revokeThirdVoter(0, 1))
+    :: ACTION(hasRevokedVoter, revokeThirdVoter(1, 0))
     :: ACTION(hasRemovedVoter, replaceFirstVoter())
     fi
   }

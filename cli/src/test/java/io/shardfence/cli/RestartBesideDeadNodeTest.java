@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalNode;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.NodeEntry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +71,25 @@ class RestartBesideDeadNodeTest {
 
         cluster.getLocalCluster().startNode("server-2");
         replaceValue("second", "third");
+    }
+
+    @Test
+    void clientThatReadsNoRepliesDoesNotPreventTheShutdownToken() throws IOException {
+        String value = "x".repeat(100_000);
+        replaceValue(null, value);
+        waitUntilHealthy();
+        NodeEntry server = cluster.getLocalCluster().getClusterFile().getNode("server-1");
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.respPort())) {
+            socket.getOutputStream().write("GET key\r\n".repeat(500).getBytes(UTF_8));
+            assertThat(socket.getInputStream().readNBytes(20 * value.length())).startsWith((byte) '$');
+            waitUntilHealthy();
+
+            cluster.getLocalCluster().stopNodes();
+        }
+
+        List.of("coordinator-1", "coordinator-2", "coordinator-3", "server-1", "server-2")
+                .forEach(cluster.getLocalCluster()::startNode);
+        replaceValue(value, "second");
     }
 
     private void waitUntilHealthy() {

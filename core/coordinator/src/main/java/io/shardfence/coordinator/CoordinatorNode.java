@@ -58,6 +58,7 @@ public final class CoordinatorNode implements Endpoint {
     private final RaftHost raftHost;
     private final ServerLinks links;
     private final LinkHandover handover;
+    private final PossibleVoters possibleVoters;
     private Topology topology;
     private Consumer<Topology> topologyListener = changed -> {};
     private @Nullable LocalReplica machine;
@@ -101,6 +102,8 @@ public final class CoordinatorNode implements Endpoint {
                     }
                 },
                 raftOptions);
+        possibleVoters = new PossibleVoters(spec.getTopology(), () -> machine == null ? null : machine.getState());
+        raftHost.setPossibleVoters(possibleVoters::listNodes);
         handover = new LinkHandover(env, liveness, raftHost);
     }
 
@@ -151,8 +154,12 @@ public final class CoordinatorNode implements Endpoint {
             return;
         }
         switch (message.getBodyCase()) {
-            case RAFT -> raftHost.onMessage(peer, message.getRaft());
-
+            case RAFT -> {
+                if (peer > 0 && message.getRaft().getHeartbeat().getSharesGroup()) {
+                    addPossibleVoter(peer);
+                }
+                raftHost.onMessage(peer, message.getRaft());
+            }
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> onReport(peer, message.getShardReport());
@@ -209,7 +216,16 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
+    private void addPossibleVoter(int coordinator) {
+        if (possibleVoters.addNode(coordinator)) {
+            raftHost.recheckSoleVoter(Groups.COORDINATOR);
+        }
+    }
+
     private void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
+        if (peer > 0) {
+            heartbeat.getLinkedCoordinatorsList().forEach(this::addPossibleVoter);
+        }
         liveness.onHeartbeat(peer, heartbeat);
         Leader leader = getLeader();
         if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {

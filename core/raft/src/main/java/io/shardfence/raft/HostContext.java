@@ -37,6 +37,7 @@ final class HostContext {
     final Pacer pacer;
     final TableTransfers transfers;
     final StateFlusher flusher;
+    final SoleVoterCheck soleVoter = new SoleVoterCheck(this);
     final ShutdownTokens tokens;
 
     private final long startTimeMs;

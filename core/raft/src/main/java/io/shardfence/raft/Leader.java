@@ -93,6 +93,11 @@ final class Leader {
 
     /** A removed node is never sent its removal, so it cannot hold a log that blocks the election of the others. */
     void appendMembership(RaftMembership.Builder membership) {
+        RaftMembership previous = group.log.memberships.getLatest();
+        if (previous.getVotersCount() >= Revocation.VOTER_COUNT
+                && membership.getVotersList().containsAll(previous.getVotersList())) {
+            membership.setOriginIndex(MembershipHistory.getOriginIndex(previous));
+        }
         append(
                 Payloads.encodeMembership(
                         membership.setIndex(group.log.getLastIndex() + 1).build()),

@@ -8,6 +8,10 @@ import java.util.List;
 final class MembershipHistory {
     private final List<RaftMembership> memberships = new ArrayList<>(List.of(RaftMembership.getDefaultInstance()));
 
+    static long getOriginIndex(RaftMembership membership) {
+        return membership.getOriginIndex() != 0 ? membership.getOriginIndex() : membership.getIndex();
+    }
+
     RaftMembership getLatest() {
         return memberships.get(memberships.size() - 1);
     }

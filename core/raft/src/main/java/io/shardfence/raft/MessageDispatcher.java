@@ -64,6 +64,7 @@ final class MessageDispatcher {
                     group.revocation.onReply(leader, peer, message.getRevocationReply());
                 }
             }
+            case SHUTDOWN_TOKEN -> group.revocation.onShutdown(peer, message.getShutdownToken());
             case SNAPSHOT_REQUEST -> group.snapshotSender.onRequest(peer, message.getSnapshotRequest());
             case SNAPSHOT_REPLY -> group.snapshotReceiver.onReply(peer, message.getSnapshotReply());
             case BODY_NOT_SET -> {}

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +130,19 @@ public final class RaftHost {
         replica.state.contacts = List.copyOf(peers);
         if (created) {
             replica.start();
+        }
+    }
+
+    /** Declares that a group of one voter can grow, perhaps by the nodes of {@code supplier}. It must precede {@link #start}. */
+    public void setPossibleVoters(Supplier<Set<Integer>> supplier) {
+        host.soleVoter.setPossibleVoters(supplier);
+    }
+
+    /** Makes the replica of {@code group} recover again if it is the only voter, because another possible voter has appeared. */
+    public void recheckSoleVoter(int group) {
+        RaftGroup replica = host.groups.get(group);
+        if (replica != null && replica.getVoters().equals(List.of(host.nodeId))) {
+            replica.recovery.startNewIncarnation();
         }
     }
 
@@ -301,11 +315,11 @@ public final class RaftHost {
      * next start needs answers from only a quorum of each group, itself included.
      */
     public void sealReplicas(Runnable onDurable) {
+        long token = host.environment.random().nextLong() | 1;
+        copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
         host.peers.sendLastHeartbeats();
         host.outbox.flush();
         host.sealed = true;
-        long token = host.environment.random().nextLong() | 1;
-        copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
         host.logStore.sync(onDurable);
     }
 

@@ -105,14 +105,22 @@ final class Recovery {
 
     /**
      * A resuming replica replaces its token only if this start has used that up. Beside a revoked voter there is none,
-     * because that voter would not learn of the next start.
+     * because that voter would not learn of the next start. The token vouches for the log and the votes, so a rebuild
+     * prevents it only while the log is being replaced.
      */
     void saveShutdownToken(long token) {
         if ((isComplete() || (isResuming() && hasGrantedToken()))
-                && !group.snapshotReceiver.needsSnapshot()
+                && !group.snapshotReceiver.isReplacingLog()
+                && !group.divergence.isConfirmed()
                 && group.getVoters().stream().noneMatch(group.state.incarnations::isRevoked)) {
             group.state.shutdownToken = token;
             group.saveState();
+            group.getVoters().stream()
+                    .filter(node -> node != host.nodeId)
+                    .forEach(node -> group.send(
+                            node,
+                            Lane.CONTROL,
+                            group.createMessageWithIncarnations().setShutdownToken(token)));
         }
     }
 
@@ -229,6 +237,7 @@ final class Recovery {
                         .setCommitted(getKnownCommit())
                         .setRequestId(request.getRequestId())
                         .setRevocation(group.state.revocation)
+                        .setKnowsStarts(hasEnoughAnswers() || hasGrantedToken())
                         .setDiskStatus(getDiskStatus());
         group.saveState(() -> {
             unansweredPeers.remove(peer);
@@ -317,7 +326,10 @@ final class Recovery {
                 subset.put(sorted.get(count - 1).getKey(), sorted.get(count - 1).getValue());
             }
             RaftRecoveryReply best = findBest(subset.values());
-            if (reachesReportedCommit(getPosition(best)) && !isAmbiguous(best) && areSufficient(subset, best)) {
+            if (reachesReportedCommit(getPosition(best))
+                    && !isAmbiguous(best)
+                    && host.soleVoter.allowsRecovery(getLatestMembership(best), best.getLastIndex(), subset.keySet())
+                    && areSufficient(subset, best)) {
                 if (isResuming()) {
                     // These peers allow an ordinary recovery, which needs no coordinator.
                     startNewIncarnation();
@@ -350,15 +362,24 @@ final class Recovery {
         if (host.options.recoveryRules().hasEnoughAnswers(host.nodeId, best.getMembershipsList(), subset.keySet())) {
             return true;
         }
-        for (var answer : subset.entrySet()) {
-            RaftRevocation proof = answer.getValue().getRevocation();
-            if (group.revocation.makesAnswerSufficient(proof, answer.getKey(), getLatestMembership(best))) {
+        for (RaftRecoveryReply answer : subset.values()) {
+            RaftRevocation proof = answer.getRevocation();
+            if (group.revocation.makesAnswersSufficient(proof, best.getMembershipsList(), subset.keySet())
+                    && activateProof(proof)) {
                 host.hitProbe(RaftProbe.RECOVERED_BESIDE_REVOKED_VOTER);
                 group.revocation.saveProof(proof);
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code proof} holds. A peer's token is cancelled only if this replica has no other way to recover. */
+    private boolean activateProof(RaftRevocation proof) {
+        return proof.getShutdownToken() == 0
+                || (!isResuming()
+                        && !host.peers.isAlive(proof.getNode())
+                        && host.tokens.cancelToken(proof.getShutdownToken()));
     }
 
     /**
@@ -373,7 +394,10 @@ final class Recovery {
                 && getLatestMembership(findBest(answers.values())).equals(membership)
                 && membership.getVotersList().contains(host.nodeId)
                 && Quorums.hasQuorum(
-                        membership.getVotersList(), node -> node == host.nodeId || answers.containsKey(node))) {
+                        membership.getVotersList(),
+                        node -> node == host.nodeId
+                                || answers.getOrDefault(node, RaftRecoveryReply.getDefaultInstance())
+                                        .getKnowsStarts())) {
             host.hitProbe(RaftProbe.RESUMED_BY_TOKEN);
             group.state.shutdownToken = 0;
             answers.clear();
@@ -472,9 +496,9 @@ final class Recovery {
 
     private Set<Integer> getKnownVoters() {
         Set<Integer> voters = new TreeSet<>(getKnownCommit().getMembership().getVotersList());
-        findBest(answers.values())
-                .getMembershipsList()
-                .forEach(membership -> voters.addAll(membership.getVotersList()));
+        RaftRecoveryReply best = findBest(answers.values());
+        best.getMembershipsList().forEach(membership -> voters.addAll(membership.getVotersList()));
+        voters.addAll(host.soleVoter.listPossibleVoters(getLatestMembership(best)));
         return voters;
     }
 

@@ -4,6 +4,11 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftRevocation;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,13 +16,22 @@ import org.slf4j.LoggerFactory;
  * Lets two of three voters revoke the incarnation of the third, which both presume dead. It then counts again only after a
  * recovery that both have answered. Until then every quorum consists of those two, so each can recover from the other's
  * answer alone. A wrong presumption costs only that recovery.
+ *
+ * <p>The proof lasts while learners and a fourth voter are added, because a recovery among four also needs every peer.
+ *
+ * <p>A voter that left a shutdown token is not revoked, so that it can still replace a survivor that dies. Its proof names the
+ * token instead, and a survivor that needs the proof first has the coordinator cancel that token.
  */
 final class Revocation {
     private static final Logger LOG = LoggerFactory.getLogger(Revocation.class);
-    private static final int VOTER_COUNT = 3;
+    static final int VOTER_COUNT = 3;
 
     private final RaftGroup group;
     private final HostContext host;
+    private final Map<Integer, Shutdown> shutdownsByNode = new TreeMap<>();
+
+    /** The peer has acknowledged no entry of this replica after {@code lastIndex}, not even in a delayed message. */
+    private record Shutdown(RaftRevocation request, long lastIndex) {}
 
     Revocation(RaftGroup group, HostContext host) {
         this.group = group;
@@ -32,19 +46,38 @@ final class Revocation {
         List<Integer> peers =
                 group.getVoters().stream().filter(node -> node != host.nodeId).toList();
         for (int index = 0; index < peers.size(); index++) {
-            if (host.peers.isPresumedDead(peers.get(index))) {
-                RaftRevocation request = hasProof()
-                        ? group.state.revocation
-                        : RaftRevocation.newBuilder().setNode(peers.get(index)).build();
-                sendRequest(peers.get(1 - index), request);
+            RaftRevocation request = createRequest(peers.get(index));
+            if (request != null) {
+                sendRequest(peers.get(1 - index), hasProof(request) ? group.state.revocation : request);
             }
         }
+    }
+
+    void onShutdown(int peer, long token) {
+        RaftRevocation request = RaftRevocation.newBuilder()
+                .setNode(peer)
+                .setIncarnation(group.state.incarnations.get(peer))
+                .setShutdownToken(token)
+                .build();
+        shutdownsByNode.put(peer, new Shutdown(request, group.log.getLastIndex()));
+    }
+
+    private @Nullable RaftRevocation createRequest(int node) {
+        if (host.peers.isPresumedDead(node)) {
+            return RaftRevocation.newBuilder().setNode(node).build();
+        }
+        Shutdown shutdown = shutdownsByNode.get(node);
+        return shutdown == null || host.peers.isAlive(node) ? null : shutdown.request();
     }
 
     void onRequest(int leader, RaftRevocation request) {
         int node = request.getNode();
         if (isInForce(request, group.log.memberships.getLatest())) {
             saveProof(request);
+        } else if (request.getShutdownToken() != 0) {
+            // The reply shows that this replica has entered no later term with the vote of that node.
+            group.send(
+                    leader, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationReply(request));
         } else if (host.peers.isPresumedDead(node)) {
             group.state.incarnations.revokeIncarnation(node);
             group.saveState();
@@ -58,23 +91,50 @@ final class Revocation {
     /** Issues the proof, unless {@code peer} lacks an entry that the revoked voter may have helped to commit. */
     void onReply(Leader leader, int peer, RaftRevocation reply) {
         RaftMembership membership = group.log.memberships.getLatest();
-        RaftRevocation proof =
-                reply.toBuilder().setMembershipIndex(membership.getIndex()).build();
+        RaftRevocation proof = reply.toBuilder()
+                .setMembershipIndex(MembershipHistory.getOriginIndex(membership))
+                .build();
         Replicator replicator = leader.getReplicator(peer);
+        Shutdown shutdown = shutdownsByNode.get(proof.getNode());
+        long requiredIndex = group.state.commitIndex;
+        if (proof.getShutdownToken() != 0) {
+            if (shutdown == null || !shutdown.request().equals(reply)) {
+                return;
+            }
+            requiredIndex = Math.max(requiredIndex, Math.min(shutdown.lastIndex(), group.log.getLastIndex()));
+        }
         if (canIssueProof()
-                && makesAnswerSufficient(proof, peer, membership)
+                && replacesAnswer(proof, membership)
+                && peer != proof.getNode()
+                && membership.getVotersList().contains(peer)
                 && replicator != null
-                && replicator.getCountedIndex() >= group.state.commitIndex) {
+                && replicator.getCountedIndex() >= requiredIndex) {
             saveProof(proof);
             sendRequest(peer, proof);
         }
     }
 
-    /** Returns whether {@code proof} makes {@code peer} a part of every quorum of {@code membership} with this replica. */
-    boolean makesAnswerSufficient(RaftRevocation proof, int peer, RaftMembership membership) {
+    /** Returns whether {@code answeredNodes} suffice for the active {@code memberships}, given {@code proof}. */
+    boolean makesAnswersSufficient(RaftRevocation proof, List<RaftMembership> memberships, Set<Integer> answeredNodes) {
+        // The proof shows that its origin has committed, and has superseded every earlier membership.
+        List<RaftMembership> required = memberships.stream()
+                .filter(membership -> membership.getIndex() >= proof.getMembershipIndex())
+                .toList();
+        for (RaftMembership membership : required) {
+            Set<Integer> nodes = new TreeSet<>(answeredNodes);
+            if (replacesAnswer(proof, membership)) {
+                nodes.add(proof.getNode());
+            }
+            if (!host.options.recoveryRules().hasEnoughAnswers(host.nodeId, List.of(membership), nodes)) {
+                return false;
+            }
+        }
+        return required.stream().anyMatch(membership -> replacesAnswer(proof, membership));
+    }
+
+    private boolean replacesAnswer(RaftRevocation proof, RaftMembership membership) {
         return isInForce(proof, membership)
-                && peer != proof.getNode()
-                && membership.getVotersList().containsAll(List.of(host.nodeId, peer, proof.getNode()));
+                && membership.getVotersList().containsAll(List.of(host.nodeId, proof.getNode()));
     }
 
     void saveProof(RaftRevocation proof) {
@@ -89,15 +149,17 @@ final class Revocation {
         }
     }
 
-    private boolean hasProof() {
-        return isInForce(group.state.revocation, group.log.memberships.getLatest());
+    private boolean hasProof(RaftRevocation request) {
+        return group.state.revocation.getShutdownToken() == request.getShutdownToken()
+                && isInForce(group.state.revocation, group.log.memberships.getLatest());
     }
 
-    /** Under another membership the revoked voter could recover without the answer of a survivor. */
+    /** After a removal, or among five voters, the revoked voter could recover without the answer of a survivor. */
     private boolean isInForce(RaftRevocation proof, RaftMembership membership) {
         return proof.getIncarnation() != 0
                 && proof.getIncarnation() == group.state.incarnations.get(proof.getNode())
-                && proof.getMembershipIndex() == membership.getIndex();
+                && proof.getMembershipIndex() == MembershipHistory.getOriginIndex(membership)
+                && membership.getVotersCount() <= VOTER_COUNT + 1;
     }
 
     private boolean canIssueProof() {

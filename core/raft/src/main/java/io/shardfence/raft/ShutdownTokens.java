@@ -41,6 +41,14 @@ public final class ShutdownTokens {
         }
     }
 
+    /** Redeems a peer's {@code token}, and returns whether no start can use it any more. All cancellations share one start id. */
+    boolean cancelToken(long token) {
+        redemptions.putIfAbsent(
+                token,
+                TokenRedemption.newBuilder().setToken(token).setStartId(token).build());
+        return getStatus(token) == DiskStatus.DISK_STATUS_TOKEN_GRANTED;
+    }
+
     DiskStatus getStatus(long token) {
         TokenRedemption redemption = redemptions.get(token);
         if (redemption == null) {

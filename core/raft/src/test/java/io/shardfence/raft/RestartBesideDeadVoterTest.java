@@ -35,6 +35,68 @@ class RestartBesideDeadVoterTest {
         expectProgress();
     }
 
+    /** The four entries add the learner, promote it, remove the dead voter and repeat the membership. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 1, false",
+        "1, 2, true",
+        "2, 1, false",
+        "2, 1, true",
+        "2, 2, false",
+        "2, 2, true",
+        "2, 4, false",
+        "3, 1, false",
+        "3, 2, true",
+        "3, 4, false",
+        "4, 1, false",
+        "4, 2, true"
+    })
+    void survivorCrashesDuringTheReplacementOfARevokedVoter(int entryCount, int node, boolean hasOldDisk) {
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        FakeDisk disk = hasOldDisk ? cluster.getNode(node).disk.copy() : cluster.getNode(node).disk;
+        cluster.commitCommands(5);
+        long index = cluster.getReplica(1).log.getLastIndex() + entryCount;
+        cluster.setTargetVoters(GROUP, List.of(1, 2, 4));
+        cluster.waitUntil(() -> cluster.getReplica(2).log.getDurableIndex() >= index);
+
+        cluster.startNode(node, disk);
+
+        cluster.waitForTargetVoters();
+        expectProgress();
+    }
+
+    @Test
+    void proofEndsWhenTheRevokedVoterIsRemoved() {
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        cluster.setTargetVoters(GROUP, List.of(1, 2, 4));
+        cluster.waitForTargetVoters();
+        RaftGroup replica = cluster.getReplica(1);
+
+        assertThat(MembershipHistory.getOriginIndex(replica.log.memberships.getLatest()))
+                .isGreaterThan(replica.state.revocation.getMembershipIndex());
+    }
+
+    @Test
+    void replicaThatIsShutDownDuringItsRebuildResumes() {
+        cluster.getReplica(2).requestRebuild();
+        cluster.commitCommands(5);
+        cluster.waitUntil(() -> !cluster.getReplica(2).applier.hasState());
+        cluster.isolateNodes(2);
+        cluster.scheduler.runFor(100);
+        assertThat(cluster.getReplica(2).snapshotReceiver.needsSnapshot()).isTrue();
+        List.of(2, 3, 1).forEach(cluster::sealNode);
+        cluster.network.unblockAllLinks();
+
+        for (int node : List.of(1, 2)) {
+            cluster.restartNode(node);
+            cluster.redeemTokens(node);
+        }
+
+        expectProgress();
+    }
+
     @Test
     void voterThatIsSilentForLongIsRevoked() {
         cluster.getNode(3).process.powerOff();
@@ -134,6 +196,62 @@ class RestartBesideDeadVoterTest {
         cluster.network.unblockAllLinks();
 
         expectWait(2, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void survivorCrashesBesideAVoterThatWasShutDownCleanly(int node, boolean hasOldDisk) {
+        FakeDisk disk = hasOldDisk ? cluster.getNode(node).disk.copy() : cluster.getNode(node).disk;
+        cluster.sealNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        cluster.commitCommands(5);
+
+        startAndRedeemTokens(node, disk);
+
+        expectProgress();
+        startAndRedeemTokens(3, cluster.getNode(3).disk);
+        expectProgress();
+    }
+
+    @Test
+    void voterThatWasShutDownForLongReplacesADeadOneAndEndsTheProof() {
+        cluster.sealNode(3);
+        cluster.scheduler.runFor(2 * PeerMonitor.DEAD_AFTER_SILENCE_MS);
+        FakeDisk oldDisk = cluster.getNode(1).disk.copy();
+        cluster.isolateNodes(2);
+        startAndRedeemTokens(3, cluster.getNode(3).disk);
+        cluster.commitCommands(1);
+
+        cluster.crashNode(3);
+        cluster.crashNode(1);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        cluster.network.unblockAllLinks();
+        startAndRedeemTokens(1, oldDisk);
+
+        expectWait(1, 3);
+    }
+
+    @Test
+    void voterWhoseTokenWasCancelledDoesNotVouchForAnOldDisk() {
+        cluster.sealNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        FakeDisk oldDisk = cluster.sealNode(2);
+        startAndRedeemTokens(2, new FakeDisk(cluster.scheduler));
+        expectProgress();
+
+        cluster.crashNode(1);
+        startAndRedeemTokens(2, oldDisk);
+        startAndRedeemTokens(3, cluster.getNode(3).disk);
+
+        assertThat(cluster.getNode(2).isRecovered()).isFalse();
+        expectWait(2, 1);
+    }
+
+    private void startAndRedeemTokens(int node, FakeDisk disk) {
+        cluster.startNode(node, disk);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        cluster.redeemTokens(node);
+        cluster.scheduler.runFor(REVOCATION_MS);
     }
 
     private void expectProgress() {

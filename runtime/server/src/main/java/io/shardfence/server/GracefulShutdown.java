@@ -9,7 +9,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Hands over the node's leaderships and lets its listeners answer the requests in flight. */
 final class GracefulShutdown {
-    private static final long TIMEOUT_MS = 8_000;
+    /** Ends a shutdown whose disk or event loop hangs, so that the process exits within 8 s. */
+    private static final long TIMEOUT_MS = 7_500;
+
+    /** Lets the responses to timed-out requests leave. A client that does not read must not prevent the shutdown token. */
+    private static final long DRAIN_TIMEOUT_MS = Listener.DRAIN_REQUEST_TIMEOUT_MS + 500;
 
     /** A group without another live voter has no successor, for example when the whole cluster stops. */
     private static final long HANDOVER_TIMEOUT_MS = 1_000;
@@ -22,7 +26,7 @@ final class GracefulShutdown {
     private final NodeContext context;
     private final List<Listener> listeners;
     private final Scheduler scheduler;
-    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private final CompletableFuture<Result> completion = new CompletableFuture<>();
     private int drainedCount;
 
     GracefulShutdown(NodeContext context, List<Listener> listeners) {
@@ -31,33 +35,42 @@ final class GracefulShutdown {
         this.scheduler = context.runtime().getEnvironment().scheduler();
     }
 
-    /** Blocks, and returns false if a request or a leadership remained at its timeout. */
-    boolean awaitCompletion() {
+    enum Result {
+        COMPLETE,
+        /** A request or a leadership remained at its timeout. A server has still saved its shutdown token. */
+        UNFINISHED_WORK,
+        TIMED_OUT
+    }
+
+    Result awaitCompletion() {
         context.runtime().execute(() -> {
             context.raftHost().handOverAll();
             listeners.forEach(listener -> listener.drain(() -> drainedCount++));
-            pollProgress(scheduler.getNowMs() + HANDOVER_TIMEOUT_MS);
+            pollProgress(scheduler.getNowMs());
         });
         return completion
-                .completeOnTimeout(false, TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(Result.TIMED_OUT, TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
     }
 
     /** A coordinator leaves no shutdown token, because only its own group could grant it. */
-    private void finishShutdown(boolean handedOver) {
+    private void finishShutdown(Result result) {
         if (context.serverNode() == null) {
-            completion.complete(handedOver);
+            completion.complete(result);
         } else {
-            context.raftHost().sealReplicas(() -> completion.complete(handedOver));
+            context.raftHost().sealReplicas(() -> completion.complete(result));
         }
     }
 
-    private void pollProgress(long handoverDeadlineMs) {
+    private void pollProgress(long startTimeMs) {
+        long elapsedMs = scheduler.getNowMs() - startTimeMs;
         boolean handedOver = context.raftHost().getLeaderCount() == 0;
-        if (drainedCount >= listeners.size() && (handedOver || scheduler.getNowMs() >= handoverDeadlineMs)) {
-            scheduler.schedule(LINGER_MS, () -> finishShutdown(handedOver));
+        boolean drained = drainedCount >= listeners.size();
+        if ((drained || elapsedMs >= DRAIN_TIMEOUT_MS) && (handedOver || elapsedMs >= HANDOVER_TIMEOUT_MS)) {
+            Result result = drained && handedOver ? Result.COMPLETE : Result.UNFINISHED_WORK;
+            scheduler.schedule(LINGER_MS, () -> finishShutdown(result));
         } else {
-            scheduler.schedule(POLL_INTERVAL_MS, () -> pollProgress(handoverDeadlineMs));
+            scheduler.schedule(POLL_INTERVAL_MS, () -> pollProgress(startTimeMs));
         }
     }
 }

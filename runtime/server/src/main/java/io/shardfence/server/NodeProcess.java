@@ -244,8 +244,12 @@ public final class NodeProcess {
 
     private void shutDown(NodeContext context, List<Listener> listeners) {
         LOG.info("{} is handing over and shutting down", node.name());
-        boolean drained = new GracefulShutdown(context, listeners).awaitCompletion();
-        LOG.info("{} stopped{}", node.name(), drained ? "" : " before all requests and handovers had finished");
+        switch (new GracefulShutdown(context, listeners).awaitCompletion()) {
+            case COMPLETE -> LOG.info("{} stopped", node.name());
+            case UNFINISHED_WORK -> LOG.info("{} stopped before all requests and handovers had finished", node.name());
+            case TIMED_OUT ->
+                LOG.warn("{} stopped after its shutdown timed out, and will recover as after a crash", node.name());
+        }
         haltProcess(0);
     }
 

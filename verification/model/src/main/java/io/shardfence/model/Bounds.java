@@ -48,6 +48,11 @@ enum Bounds {
     REVOKED_VOTER_RETURNS(
             RECOVERY_WITH_FOUR_NODES,
             "revokesVoter = true; maxTerm = 2; maxRestarts = 2; maxProposals = 0; maxCampaigns = 2"),
+    REVOKED_VOTER_REPLACED(
+            RECOVERY_WITH_FOUR_NODES,
+            "hasRevokedVoter = true; changesMembership = true; maxProposals = 2; maxTerm = 2; maxCampaigns = 1"),
+    CANCELLED_TOKEN(
+            RECOVERY_WITH_FOUR_NODES, "shutsDownCleanly = true; cancelsToken = true; maxTerm = 2; maxCampaigns = 1"),
     SHUTDOWN_TOKEN(RECOVERY_WITH_FOUR_NODES, "shutsDownCleanly = true; maxTerm = 2"),
     LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
     REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true"),

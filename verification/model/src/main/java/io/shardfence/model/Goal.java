@@ -16,6 +16,8 @@ enum Goal {
     RECOVERED_REPLICA_LEADS(Bounds.THREE_VOTERS, "RecoveredReplicaLeads"),
     RECOVERY_FOLLOWS_MEMBERSHIP(Bounds.REPLICA_REPLACEMENT, "RecoveryFollowsMembership"),
     OLD_DISK_RECOVERS_FROM_ONE_PEER(Bounds.REVOCATION, "OldDiskRecoversFromOnePeer"),
+    OLD_DISK_RECOVERS_DURING_REPAIR(Bounds.REVOKED_VOTER_REPLACED, "OldDiskRecoversDuringRepair"),
+    OLD_DISK_RECOVERS_BY_CANCELLED_TOKEN(Bounds.CANCELLED_TOKEN, "OldDiskRecoversFromOnePeer"),
     TOKEN_RESUMES_REPLICA(Bounds.SHUTDOWN_TOKEN, "TokenResumesReplica"),
     REPLICA_WITHOUT_STATE_COMMITS(Bounds.LAGGING_REPLICAS, "ReplicaWithoutStateCommits"),
     LOST_DISK_IS_REBUILT(Bounds.LAGGING_REPLICAS, "LostDiskIsRebuilt"),

@@ -49,6 +49,10 @@ public enum Race implements KnownRace {
             "A follower gets a revocation's proof while it lacks entries."),
     REVOCATION_OUTLIVES_RETURN(
             Bounds.REVOKED_VOTER_RETURNS, "OneLeaderPerTerm", "The proof holds after the revoked voter has recovered."),
+    TOKEN_IS_NOT_CANCELLED(
+            Bounds.CANCELLED_TOKEN,
+            "CommittedEntrySurvives",
+            "A proof is used while its voter can still resume by its token."),
     TOKEN_IS_REUSABLE(Bounds.SHUTDOWN_TOKEN, "CommittedEntrySurvives", "A shutdown token is granted twice."),
     TOKEN_IGNORES_LATER_START(
             Bounds.SHUTDOWN_TOKEN,

@@ -52,6 +52,11 @@ public final class Membership {
         return topology;
     }
 
+    /** Returns whether {@code id} is or was that of a node. Ids ascend, and are never reused. */
+    public boolean wasAssigned(int id) {
+        return id <= lastNodeId;
+    }
+
     public ShardStatus getStatus(int shard) {
         return topology.getShards(shard).getStatus();
     }

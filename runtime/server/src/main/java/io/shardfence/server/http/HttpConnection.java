@@ -15,10 +15,14 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.server.node.Listener;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     private final Channel channel;
     private final HttpConnections connections;
     private final Queue<IncomingRequest> pendingRequests = new ArrayDeque<>();
+    private @Nullable CompletableFuture<Response> pendingResponse;
     private boolean isAnswering;
     private boolean isAnsweringCommand;
     private boolean isDraining;
@@ -95,6 +100,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
         isDraining = true;
         if (!isAnswering) {
             channel.close();
+        } else {
+            channel.eventLoop()
+                    .schedule(this::timeOutRequest, Listener.DRAIN_REQUEST_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void timeOutRequest() {
+        if (pendingResponse != null) {
+            pendingResponse.complete(Response.createError(
+                    OutcomeStatus.OUTCOME_STATUS_RETRYABLE, "the node is shutting down, and the outcome is unknown"));
         }
     }
 
@@ -145,11 +160,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
         String clientHost = channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
         // The handler may keep what it has parsed, so the request counts until its response.
         connections.recordProgress(this, 0);
-        Router.runHandler(request.getMatch(), request.copyBody(), clientHost)
-                .thenAcceptAsync(response -> sendResponse(request, response), channel.eventLoop());
+        // The handler may share its future with other requests, so a timeout completes only a copy.
+        pendingResponse = Router.runHandler(request.getMatch(), request.copyBody(), clientHost)
+                .copy();
+        pendingResponse.thenAcceptAsync(response -> sendResponse(request, response), channel.eventLoop());
     }
 
     private void sendResponse(IncomingRequest request, Response response) {
+        pendingResponse = null;
         isAnsweringCommand = false;
         byte[] body = request.isHead ? new byte[0] : response.body();
         long requestBytes = request.getHeldBytes();

@@ -10,12 +10,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.shardfence.httpapi.PathTemplate;
+import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The real pipeline of a listener with credentials. Its allocator measures the buffers that are really retained. */
@@ -102,6 +104,20 @@ class HttpInputTest {
         sendBytes(channel, "GET /slow HTTP/1.1\r\nExpect: x\r\n\r\n".repeat(1_000));
 
         assertThat(readOutput(channel)).containsOnlyOnce("HTTP/1.1 417").contains("Connection: close", "invalid");
+    }
+
+    @Test
+    void requestThatOutlastsAShutdownIsAnsweredAsRetryable() {
+        EmbeddedChannel channel = openConnection();
+        sendBytes(channel, "GET /slow HTTP/1.1\r\n\r\n");
+
+        channel.pipeline().get(HttpConnection.class).drain();
+        channel.advanceTimeBy(Listener.DRAIN_REQUEST_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        channel.runScheduledPendingTasks();
+        channel.runPendingTasks();
+
+        assertThat(readOutput(channel)).startsWith("HTTP/1.1 503").contains("retryable");
+        assertThat(channel.isOpen()).isFalse();
     }
 
     @Test

@@ -179,6 +179,11 @@ public final class SimulatedCluster {
         return clusterFile;
     }
 
+    /** Takes effect on the nodes and clients that start from now on. */
+    public void setClusterFile(ClusterSpec file) {
+        clusterFile = file;
+    }
+
     RuleSet getRules() {
         return rules;
     }

@@ -1,0 +1,100 @@
+package io.shardfence.simulator;
+
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.raft.RaftOptions;
+import io.shardfence.simulator.cluster.ClusterShape;
+import io.shardfence.simulator.cluster.RuleSet;
+import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A cluster that began with one coordinator, node 1, and one server, node 2. */
+class SoleCoordinatorTest {
+    private static final List<Integer> ADDED_NODES = List.of(3, 4);
+
+    private final Simulation simulation = new Simulation(
+            1, new ClusterShape(1, 1, 2, 1, 16, 1, 8, true, 256, 4096, RaftOptions.DEFAULT), RuleSet.PRODUCTION, 32);
+    private final SimulatedCluster cluster = simulation.getCluster();
+    private final SimulatedNode founder = cluster.getNode(1);
+
+    enum Evidence {
+        CLUSTER_FILE,
+        COORDINATORS,
+        SERVER
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void diskFromBeforeTheGrowthDoesNotElectItself(Evidence evidence) {
+        simulation.startCluster();
+        simulation.getScheduler().runFor(20_000);
+        FakeDisk oldDisk = founder.getDisk().copy();
+        ClusterSpec oldFile = cluster.getClusterFile();
+        addCoordinators();
+        ClusterSpec newFile = cluster.getClusterFile();
+
+        founder.replaceDisk(oldDisk);
+        List<Integer> unreachableNodes = switch (evidence) {
+            case CLUSTER_FILE -> List.of(2, 3, 4);
+            case COORDINATORS -> List.of(2);
+            case SERVER -> ADDED_NODES;
+        };
+        unreachableNodes.forEach(node -> cluster.getNetwork().blockLink(node, 1));
+        ADDED_NODES.forEach(node -> cluster.getNetwork().blockLink(1, node));
+        cluster.setClusterFile(evidence == Evidence.CLUSTER_FILE ? newFile : oldFile);
+        founder.start();
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(founder.getRaftHost().getElectionCount()).isZero();
+        cluster.getNetwork().unblockAllLinks();
+        cluster.setClusterFile(newFile);
+        restartFounderAndStop();
+    }
+
+    @Test
+    void removedCoordinatorsInTheClusterFileAreNotAwaited() {
+        simulation.startCluster();
+        addCoordinators();
+        for (int node : ADDED_NODES) {
+            changeNode("remove-" + node, ChangeNodeCommand.newBuilder().setRemove("coordinator-" + node));
+            simulation.waitUntil("it has left", () -> !cluster.getMembers().contains(cluster.getNode(node)));
+            cluster.getNode(node).retire();
+        }
+
+        restartFounderAndStop();
+    }
+
+    private void restartFounderAndStop() {
+        founder.getProcess().crash();
+        founder.start();
+        simulation.waitWhile(simulation::findUnrecoveredPart);
+        simulation.requireOutcome(Commands.createStop("stop", "audit"), OUTCOME_STATUS_OK);
+    }
+
+    private void addCoordinators() {
+        for (int node : ADDED_NODES) {
+            var info = ClusterShape.createNode(node, NodeRole.NODE_ROLE_COORDINATOR);
+            changeNode(
+                    "add-" + node,
+                    ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId()));
+            cluster.addNode(info).start();
+            simulation.getScheduler().runFor(5_000);
+        }
+    }
+
+    private void changeNode(String id, ChangeNodeCommand.Builder change) {
+        simulation.requireOutcome(
+                Command.newBuilder().setId(id).setChangeNode(change).build(), OUTCOME_STATUS_OK);
+    }
+}
