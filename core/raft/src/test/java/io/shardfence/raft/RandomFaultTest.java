@@ -20,11 +20,12 @@ class RandomFaultTest {
 
     @Test
     void staysSafeAndLiveAndHitsEveryProbe() {
+        Set<RaftProbe> restoreProbes = EnumSet.noneOf(RaftProbe.class);
         Set<RaftProbe> probes = EnumSet.noneOf(RaftProbe.class);
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             probes.addAll(runSeed(seed).probeCounts.keySet());
             probes.addAll(runSeed(seed, 0, true).probeCounts.keySet());
-            probes.addAll(new RandomRestoreRun(seed).run().probeCounts.keySet());
+            restoreProbes.addAll(new RandomRestoreRun(seed).run().probeCounts.keySet());
             if (seed % SLOW_STORE_SEED_INTERVAL == 0) {
                 probes.addAll(runSeed(seed, SLOW_STORE_WRITE_COST_US, false)
                         .probeCounts
@@ -32,7 +33,8 @@ class RandomFaultTest {
             }
         }
 
-        assertThat(probes).containsExactly(RaftProbe.values());
+        assertThat(probes).isEqualTo(EnumSet.complementOf(EnumSet.of(RaftProbe.DIVERGED_LOG_REPLACED)));
+        assertThat(restoreProbes).contains(RaftProbe.DIVERGED_LOG_REPLACED);
     }
 
     /** Each of these once failed: see journal/raft-test-strength.md. */
