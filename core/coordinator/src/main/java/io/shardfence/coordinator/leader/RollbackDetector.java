@@ -62,14 +62,17 @@ final class RollbackDetector {
 
     private void markRollback(MarkRollback.Builder mark, Decision lost) {
         isMarking = true;
-        proposer.submitAction(
-                CoordinatorAction.newBuilder().setMarkRollback(mark),
-                result -> LOG.error(
+        proposer.submitAction(CoordinatorAction.newBuilder().setMarkRollback(mark.setDecision(lost)), result -> {
+            isMarking = false;
+            if (context.state().isRolledBack()) {
+                LOG.error(
                         "{}: term={} {} lost_index={}",
                         ClusterState.ROLLBACK_REASON,
                         context.term(),
                         mark.getServer() != 0 ? "server=" + mark.getServer() : "shard=" + mark.getShard(),
-                        lost.getIndex()));
+                        lost.getIndex());
+            }
+        });
     }
 
     /** The shard takes only the lists of a term above its fence. */

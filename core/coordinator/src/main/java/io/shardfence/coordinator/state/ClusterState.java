@@ -20,6 +20,7 @@ import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.MarkRollback;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StopCommand;
@@ -244,7 +245,7 @@ public final class ClusterState implements CoordinatorView {
             case RECORD_STALL -> ActionResult.of(moves.recordStall(action.getRecordStall()));
             case UPDATE_TOPOLOGY ->
                 ActionResult.of(nodes.updateTopology(action.getUpdateTopology(), action.getSilentServersList()));
-            case MARK_ROLLBACK -> ActionResult.of(markRollback());
+            case MARK_ROLLBACK -> ActionResult.of(markRollback(action.getMarkRollback()));
             // Skipping it would make this replica diverge from the newer one that logged it.
             case KIND_NOT_SET ->
                 throw new IllegalStateException("the log holds an action that this version does not know");
@@ -274,7 +275,11 @@ public final class ClusterState implements CoordinatorView {
         return true;
     }
 
-    private boolean markRollback() {
+    /** A server can learn a decision from a follower before the leader has applied it, so only the log's order proves a loss. */
+    private boolean markRollback(MarkRollback mark) {
+        if (mark.hasDecision() && decisions.contains(mark.getDecision())) {
+            return false;
+        }
         rolledBack = true;
         return true;
     }
