@@ -158,6 +158,19 @@ public final class RaftHost {
         }
     }
 
+    /** Declares that a group of one voter can grow, perhaps by the nodes of {@code supplier}. It must precede {@link #start}. */
+    public void setPossibleVoters(Supplier<Set<Integer>> supplier) {
+        host.soleVoter.setPossibleVoters(supplier);
+    }
+
+    /** Makes the replica of {@code group} recover again if it is the only voter, because another possible voter has appeared. */
+    public void recheckSoleVoter(int group) {
+        RaftGroup replica = host.groups.get(group);
+        if (replica != null && replica.getVoters().equals(List.of(host.nodeId))) {
+            replica.recovery.startNewIncarnation();
+        }
+    }
+
     /** Closes the replica, if there is one, and deletes its log and state. */
     public void removeGroup(int group) {
         RaftGroup replica = host.groups.remove(group);
@@ -330,11 +343,11 @@ public final class RaftHost {
      * next start needs answers from only a quorum of each group, itself included.
      */
     public void sealReplicas(Runnable onDurable) {
+        long token = host.environment.random().nextLong() | 1;
+        copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
         host.peers.sendLastHeartbeats();
         host.outbox.flush();
         host.sealed = true;
-        long token = host.environment.random().nextLong() | 1;
-        copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
         host.logStore.sync(onDurable);
     }
 
