@@ -185,6 +185,19 @@ class RepositoryBackupTest {
     }
 
     @Test
+    void listShowsTheBackupsBesideADamagedManifest() throws IOException {
+        String damagedId = runOnRepository(0, "backup").get("backup").asText();
+        String intactId = runOnRepository(0, "backup").get("backup").asText();
+        Path manifest = repository.resolve("backups").resolve(damagedId);
+        Files.write(manifest, Arrays.copyOf(Files.readAllBytes(manifest), 20));
+
+        JsonNode result = runOnRepository(3, "backup", "list");
+
+        assertThat(result.findValuesAsText("backup")).containsExactly(intactId);
+        assertThat(result.at("/outcome/reason").asText()).contains(damagedId);
+    }
+
+    @Test
     void encryptedRepositoryNeedsItsKey() throws IOException {
         String keyFile =
                 Files.writeString(directory.resolve("key"), "k".repeat(32)).toString();

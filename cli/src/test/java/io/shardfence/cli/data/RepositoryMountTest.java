@@ -12,6 +12,7 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,21 @@ class RepositoryMountTest {
                     () -> cluster.getAdmin().checkHealth().getOk());
             assertThat(runBackup(location).expectExitCode(3).err()).contains("different repositories", "server-1");
 
-            Files.createDirectories(serverView.getParent());
+            // Reading a directory fails, as on a stale mount.
+            Path header = Files.createDirectories(serverView.resolve("repository"));
+            assertThat(runBackup(location).expectExitCode(75).err()).contains("before its first backup", "server-1");
+            Files.delete(header);
+            assertThat(new ProcessBuilder("mkfifo", header.toString()).start().waitFor())
+                    .isZero();
+            assertThat(cluster.runCli("backup", "--repository", location, "--timeout", "10s")
+                            .expectExitCode(75)
+                            .err())
+                    .contains("before its first backup", "server-1 did not open the repository");
+            // Unblocks the probe.
+            new RandomAccessFile(header.toFile(), "rw").close();
+            Files.delete(header);
+            Files.delete(serverView);
+
             Files.createSymbolicLink(serverView, relativePath.toAbsolutePath());
             assertThat(runBackup(location).expectExitCode(0).err()).doesNotContain("warning");
 

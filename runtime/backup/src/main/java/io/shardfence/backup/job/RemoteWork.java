@@ -36,6 +36,7 @@ final class RemoteWork {
 
     private @Nullable CompletableFuture<QueryResult> request;
     private WorkProgress progress = WorkProgress.getDefaultInstance();
+    private boolean lastQueryAnswered;
     private int nodeIndex;
     private long firstFailureNs;
     private long nextQueryNs = startNs;
@@ -71,7 +72,13 @@ final class RemoteWork {
         return progress;
     }
 
+    /** Returns whether the server answered the latest query that has ended, even if with a failure of the work. */
+    boolean isLastQueryAnswered() {
+        return lastQueryAnswered;
+    }
+
     private void handleResult(QueryResult result, long nowNs) {
+        lastQueryAnswered = result.isOk();
         WorkProgress reported = result.reply().getBackup().getProgress();
         String failure = result.isOk() ? reported.getFailure() : result.reason();
         if (reported.getRejected()) {

@@ -31,8 +31,6 @@ public final class RepositoryRestore implements RestoreSource {
     /** More slices than threads let a fast server take work from a slow one. */
     private static final int SLICES_PER_THREAD = 2;
 
-    private static final int MAX_SERVERS_PER_SLICE = 3;
-
     private final AdminClient admin;
     private final Repository repository;
     private final BackupManifest manifest;
@@ -149,8 +147,9 @@ public final class RepositoryRestore implements RestoreSource {
         return progress.getComplete();
     }
 
-    private static List<Integer> listCandidates(List<Integer> servers, int slot) {
-        return IntStream.range(slot, slot + Math.min(MAX_SERVERS_PER_SLICE, servers.size()))
+    /** Returns all {@code servers}, that of {@code slot} first, because any may be the only one that reads the repository. */
+    static List<Integer> listCandidates(List<Integer> servers, int slot) {
+        return IntStream.range(slot, slot + servers.size())
                 .mapToObj(index -> servers.get(index % servers.size()))
                 .toList();
     }

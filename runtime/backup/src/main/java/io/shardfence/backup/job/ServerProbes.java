@@ -25,7 +25,8 @@ final class ServerProbes {
     /**
      * Returns the ids of the servers that did not open the repository within {@code timeout}.
      *
-     * @throws AdminException {@code rejected} if a server's view may be the right one
+     * @throws AdminException {@code rejected} if a server's view may be the right one, or {@code retryable} if this
+     *     is the first backup and the view of a live server is unknown
      */
     static Set<Integer> probeServers(
             ShardfenceClient client,
@@ -43,6 +44,7 @@ final class ServerProbes {
         }
         Set<Integer> failedNodes = new HashSet<>();
         List<String> refusals = new ArrayList<>();
+        List<String> unknownViews = new ArrayList<>();
         long startNs = System.nanoTime();
         while (!probes.isEmpty() && System.nanoTime() - startNs < timeout.toNanos()) {
             Thread.sleep(RemoteWork.POLL_INTERVAL_MS);
@@ -53,6 +55,8 @@ final class ServerProbes {
                     if (e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
                         refusals.add(
                                 entry.getKey().getName() + ": " + e.getOutcome().getReason());
+                    } else if (probe.getFirstBackup() && entry.getValue().isLastQueryAnswered()) {
+                        unknownViews.add(e.getOutcome().getReason());
                     } else {
                         notices.accept(
                                 "warning: cannot upload from " + e.getOutcome().getReason());
@@ -66,10 +70,19 @@ final class ServerProbes {
             throw Failures.createRejected("this command and some servers see different repositories at "
                     + probe.getRepository().getLocation() + "; is a mount missing? " + String.join("; ", refusals));
         }
-        for (NodeInfo node : probes.keySet()) {
-            notices.accept(
-                    "warning: " + node.getName() + " did not open the repository within " + timeout.toMillis() + " ms");
+        probes.forEach((node, work) -> {
+            String reason = node.getName() + " did not open the repository within " + timeout.toMillis() + " ms";
+            if (probe.getFirstBackup() && work.isLastQueryAnswered()) {
+                unknownViews.add(reason);
+            } else {
+                notices.accept("warning: " + reason);
+            }
             failedNodes.add(node.getId());
+        });
+        if (!unknownViews.isEmpty()) {
+            throw Failures.createRetryable("every live server must open "
+                    + probe.getRepository().getLocation() + " before its first backup; is a mount missing or hung? "
+                    + String.join("; ", unknownViews));
         }
         return failedNodes;
     }

@@ -85,7 +85,8 @@ final class Pruner {
             try {
                 catalog.findManifest(id).ifPresent(manifest -> prunedDataIds.add(listDataIds(manifest)));
             } catch (AdminException e) {
-                // A backup with a damaged manifest cannot be restored.
+                // One failed read does not prove damage, so the backup counts as intact and as sharing no layer.
+                prunedDataIds.add(Set.of());
             }
         }
         if (prunedDataIds.isEmpty()) {

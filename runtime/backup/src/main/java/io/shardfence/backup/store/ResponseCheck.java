@@ -26,8 +26,8 @@ final class ResponseCheck implements ExecutionInterceptor {
         if (context.request() instanceof GetObjectRequest
                 && response.isSuccessful()
                 && length.isEmpty()
-                && response.firstMatchingHeader("Transfer-Encoding").isEmpty()) {
-            throw RetryableException.create("the response has no Content-Length");
+                && !response.firstMatchingHeader("Transfer-Encoding").orElse("").equalsIgnoreCase("chunked")) {
+            throw RetryableException.create("the response has no Content-Length, and is not chunked");
         }
         try (InputStream input = context.responseBody().orElseGet(InputStream::nullInputStream)) {
             byte[] body = input.readAllBytes();

@@ -59,6 +59,18 @@ class CatalogTest {
     }
 
     @Test
+    void pruneKeepsABackupWithAnUnreadableManifestUntilAnotherIsIntact() throws Exception {
+        String intactId = backups.addBackup(true);
+        flipBit(findRowFile(backups.addBackup(true)));
+        Files.write(directory.resolve("backups").resolve(intactId), new byte[0]);
+
+        assertThatThrownBy(() -> catalog.pruneBackups(1)).hasMessageContaining("no backup to keep is intact");
+
+        backups.addBackup(true);
+        assertThat(catalog.pruneBackups(1)).contains(intactId);
+    }
+
+    @Test
     void pruneDeletesNothingBesideACorruptPendingRecord() throws Exception {
         List<String> ids = List.of(backups.addBackup(true), backups.addBackup(true));
         String pendingId = backups.uploadBackup(false).getManifest().getBackupId();

@@ -21,6 +21,7 @@ class S3StoreTest {
     enum Fault {
         CLOSE_BEFORE_RESPONSE,
         CLOSE_AFTER_STATUS_LINE,
+        CLOSE_INSIDE_TRANSFER_ENCODING,
         CLOSE_AFTER_HEADERS,
         CLOSE_BEFORE_LAST_BYTE,
         SERVICE_UNAVAILABLE;
@@ -29,6 +30,8 @@ class S3StoreTest {
             return switch (this) {
                 case CLOSE_BEFORE_RESPONSE -> "";
                 case CLOSE_AFTER_STATUS_LINE -> response.substring(0, response.indexOf("\r\n") + 2);
+                case CLOSE_INSIDE_TRANSFER_ENCODING ->
+                    CLOSE_AFTER_STATUS_LINE.alterResponse(response) + "Transfer-Encoding: chu";
                 case CLOSE_AFTER_HEADERS -> response.substring(0, response.indexOf("\r\n\r\n") + 4);
                 case CLOSE_BEFORE_LAST_BYTE -> response.substring(0, response.length() - 1);
                 case SERVICE_UNAVAILABLE -> S3Stub.formatError(503, "ServiceUnavailable");
