@@ -7,9 +7,11 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.RulesQuery;
 import io.shardfence.protocol.wire.ShardSummary;
 import io.shardfence.protocol.wire.ShardsQuery;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,5 +58,22 @@ class KnownIssuesTest {
 
         assertThat(ruleCount).isGreaterThan(1020);
         KnownBugs.expectFailure("misc-6", () -> assertThat(ruleCount).isLessThanOrEqualTo(1024));
+    }
+
+    @Test
+    void timedHoldLastsItsDurationAfterALeaderWithASlowClock() {
+        CoordinatorCluster cluster = new CoordinatorCluster(4);
+        cluster.releaseInitialHold();
+        cluster.setWallClockOffset(cluster.findLeader(), Duration.ofSeconds(-9));
+        cluster.scheduler.runFor(100_000);
+        Command.Builder stop = Commands.createStop("stop").toBuilder();
+        stop.getStopBuilder().setReleaseAfterMs(10_000);
+        cluster.runSuccessfully(stop.build());
+
+        cluster.stepDown();
+        cluster.scheduler.runFor(3_000);
+
+        KnownBugs.expectFailure(
+                "core-1", () -> assertThat(cluster.getView().getHolds()).hasSize(1));
     }
 }
