@@ -1,31 +1,54 @@
 # Open problems
 
-Every known fault, missed target and regression of version 0.5.0. None is known to break a stop or an abort.
+The README's [known issues](../README.md#known-issues) are the open bugs that have a test. This page has the other known faults, missed targets and regressions.
+Some of them can lose a write or a stop. The figures are those of 0.5.0.
+
+## Open, without a test that is expected to fail
+
+| Id | Fault |
+|---|---|
+| consensus-8, remainder | Beside a second wrong disk, the last second of writes before a store's damage is no floor, and can be lost. |
+| core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
+| Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. |
+| Seed 9100662 | `stop --wait-cleanup` stays `retryable`, waiting for shards to pause their replica moves. It is not analysed, and probably comes from [that wait](members-under-a-hold.md). Seen before store replacement changed the seeds' faults. |
+| Volumes | A snapshot of a replica that is in a rebuild can leave its restored group waiting. |
+| volumes-2 | A Java client that outlives a restore of volumes keeps its newer routes. A third of its writes failed until it was recreated. By reading, it may also apply a retry twice. |
+| review-2 | `node add` drops the cluster file's ACL. It comes from the fix of leads-8. |
+| core-2 | A hung sync of the state store stalls a shard while `health` exits 0. By reading, a leader does not hand over for `StateFlusher.isHung`. |
+| core-4, tools-3, tools-11 | Copies starve on a slow network; a recreated cluster got one replica for a shard; replacing a server at the same address fails. |
+| tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |
+| HTTP backup routes | By reading, the operation of a removed node that still runs counts as ended. |
+| Salvage | By reading, it does not check for an unfinished restore. |
+| Copies | By reading: an export request names a bare index, which a diverged follower could match. stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
+| Placement | By reading: the timers for hot shards and unsettled servers restart with each term, and two rules that fit only separately pass a drain's check. |
+| Status | `found_damaged_replicas_total` stays 0 after a store replacement. |
+| Backup | A cut S3 listing is not always retried. A macOS `._` file makes `verify DIR` exit 3. |
+
+An independent review of the changed tests left these to restore:
+
+- A leader that contradicted a committed entry used to fail every test. The replica now rebuilds itself, and only the seeded runs check for that. Scripted tests and the black-box check should too.
+- Simulating store replacement changed two faults of `WrongDisks`, so existing seeds run other faults than before. No check was relaxed.
+- The case of clients-8 cuts a follower's link if its preferred leader is late.
+- Most bounds of `tables.pml` merge confirmation and commit. Five passed once without that, and should be added.
 
 ## Faults
 
 | Area | Fault |
 |---|---|
-| Copies | **A shard can stay unavailable for good.** A copy is confirmed while one member is absent, and then both other disks are lost or rolled back before that member is rebuilt. All three stop before the confirmation, although the copy never committed. Seed 827173 at 5c395862: the second disk failed after the first had recovered its log, but before it had applied it. |
 | Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
-| Copies | Rewriting a cached key that a pass has already sent costs no write credit. A fetch that `--server-rate` blocks restarts every 10 s. Both were found by reading. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
 | Repair | A server that hears the coordinators but no other server does not count as stalled. An idle hung disk shows only at its next write. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
-| Repair | By reading: four paused optional moves onto one server delay a repair onto it until the hold ends. So do four that wait for a dead server in maintenance. |
+| Repair | By reading: four optional moves that wait for a dead server in maintenance delay a repair onto their target. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
 | Damage | By reading: a damaged server relies on peers' offers that are up to 15 s old. Each renewal costs the peer a flush, so one with hundreds of groups may never hold all offers at once. |
-| Damage | `recover --trust-disks` reports success for three empty disks, and `status` calls a disk with `damaged/` empty. |
-| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. Beside an absent voter, a lagging replica does not verify its source. A difference soon after a rebuild is only reported. |
+| Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. A difference soon after a rebuild is only reported. |
 | Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three coordinators stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | Retired shards keep their empty replicas. A drain still follows its rule. Shards on the same servers still exchange chunks. |
-| Placement | In one of three fault runs, 46 of 63 new replicas were cancelled within seconds, and optional moves began again. The cause is unknown. One cancelled rebuild logged a missing file. |
-| Router | A half-closed write gets an error after a recent write of its key, failover or move. By reading, that is common among many servers or writers. A TLS half-close gets a reset. |
-| Writes | A client whose replies were lost left a server refusing all operations for over 4 s (seed 1076223 at f197680d). The probable cause is 64 MiB of its writes, which wait up to 8 s for their confirmation. |
 | Copies | By reading: any refusal of a follower's file, also for an absent member or a change of leader, keeps that follower from exporting for 30 s. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 
@@ -78,7 +101,7 @@ Since 0.4.0:
 ## Not verified
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](faults-of-0.3.md) were given to its processes instead.
-- [Store replacement](store-replacement.md) is neither model-checked nor simulated. The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
+- The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
 - `Ports.findFreeRange` does not reserve its range, so two test suites on one machine can collide. `.ci/run` takes about 25 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
