@@ -197,6 +197,10 @@ class KeptStoresTest {
 
     @Test
     void replicaWithoutEntriesDoesNotBlockTheReplacementOfADamagedStore() {
+        // TestCluster enables store replacement only for a node that starts beside kept stores.
+        damageStores(2);
+        cluster.waitUntil(() -> cluster.getNode(2).disk.getKeptDisk() == null);
+        expectProgress();
         FakeDisk disk = cluster.getNode(2).disk;
         cluster.getNode(2).host.markStoreDamaged();
         cluster.getNode(2).host.removeGroup(GROUP);
