@@ -95,15 +95,6 @@ class Cluster:
 
         wait_until(lambda: all(map(has_exited, pids)), f"the exit of {names}")
 
-    def replace_node(self, old_name: str, new_name: str) -> None:
-        self.require_command(f"node replace {old_name} {new_name} --timeout 180s")
-        self.start_node(new_name)
-        wait_until(lambda: not self.get_node_status(old_name), f"the removal of {old_name}")
-        self.end_nodes(signal.SIGTERM, old_name)
-
-    def read_log(self, name: str) -> str:
-        return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
-
     def send_request(self, path: str, body: Json | None = None) -> Json:
         """Retries across the coordinators until one gives a definite reply."""
         replies: list[Json] = []
@@ -129,9 +120,6 @@ class Cluster:
     def get_node_status(self, name: str) -> Json:
         """Returns an empty object if `name` is no member."""
         return next((node for node in self.send_request("/v1/shards")["nodes"] if node["name"] == name), {})
-
-    def count_replicas(self, name: str) -> int:
-        return sum(name in shard["replicas"] for shard in self.get_shards())
 
     def is_job_running(self, job: str) -> bool:
         return bool(self.send_request(f"/v1/jobs/{job}")["state"] == "running")

@@ -5,7 +5,6 @@ import re
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 from regressions.cluster import Cluster
@@ -39,12 +38,6 @@ def move_to_small_disk(cluster: Cluster, size_mib: int, *names: str) -> Path:
     cluster.wait_until_listening(*names)
     cluster.wait_until_healthy()
     return mount_point
-
-
-def fill_disk(mount_point: Path, free_bytes: int) -> None:
-    """Takes the space of `mount_point` above `free_bytes`, or none if a node takes some at the same time."""
-    with (mount_point / "filler").open("ab") as filler, suppress(OSError):
-        os.posix_fallocate(filler.fileno(), filler.tell(), shutil.disk_usage(mount_point).free - free_bytes)
 
 
 def get_group_id(cluster: Cluster, name: str) -> int:
