@@ -7,6 +7,9 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 
 | Id | Fault |
 |---|---|
+| volumes-1 | After a restore of volumes, the server with the newest volume starts late, with a shutdown token, and another is dead. `salvage` exits 0 without 240 acknowledged writes: `SalvageSources` compares bare indexes of two histories, and `SalvageReader` serves a diverged replica. |
+| volumes-3 | In the same state `recover --trust-disks` exits 0, and the shard stays down. By reading, a diverged replica yields only after a commit without it. |
+| archive-3 | After all coordinators were replaced, `restore --repository` never ends: `ServerWorkers` connects by the cluster file that its server read at its start. |
 | consensus-8, remainder | Beside a second wrong disk, the last second of writes before a store's damage is no floor, and can be lost. |
 | core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. |
