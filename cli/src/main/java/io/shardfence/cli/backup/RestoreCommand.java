@@ -41,10 +41,14 @@ public final class RestoreCommand extends ChangeCommand {
     private boolean abandon;
 
     @Mixin
+    private StopIdOption stopIdOption;
+
+    @Mixin
     private RepositoryOptions.WithBackup repositoryOptions;
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        stopIdOption.requireDirectory(directory);
         if (Collections.frequency(List.of(abandon, directory != null, repositoryOptions.isPresent()), true) != 1) {
             throw new IllegalArgumentException("give one of DIR, --repository and --abandon");
         }
@@ -60,7 +64,7 @@ public final class RestoreCommand extends ChangeCommand {
     }
 
     private int restoreDirectory(AdminClient admin, Path source) throws IOException, InterruptedException {
-        BackupSet backup = BackupSet.verifyDirectory(source);
+        BackupSet backup = stopIdOption.verifyDirectory(source);
         printNotice(BackupReports.formatSummary("verified", source, backup));
         Restore.Result result = restoreBackup(admin, backup);
         return reportResult(

@@ -22,6 +22,9 @@ public final class VerifyCommand extends OfflineCommand {
     private @Nullable Path directory;
 
     @Mixin
+    private StopIdOption stopIdOption;
+
+    @Mixin
     private RepositoryOptions.WithBackup repositoryOptions;
 
     @Option(names = "--quick", description = "With --repository: check only that every file exists and has its size.")
@@ -29,6 +32,7 @@ public final class VerifyCommand extends OfflineCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        stopIdOption.requireDirectory(directory);
         if (repositoryOptions.isPresent() == (directory != null)) {
             throw new IllegalArgumentException("give either DIR or --repository");
         } else if (directory != null) {
@@ -40,7 +44,7 @@ public final class VerifyCommand extends OfflineCommand {
     }
 
     private void verifyDirectory(Path source) throws IOException, InterruptedException {
-        BackupSet backup = BackupSet.verifyDirectory(source);
+        BackupSet backup = stopIdOption.verifyDirectory(source);
         printResult(
                 BackupReports.createTree(source, backup),
                 () -> BackupReports.formatSummary("verified", source, backup));

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that intact snapshots form one backup. */
 final class BackupChecks {
@@ -26,11 +27,16 @@ final class BackupChecks {
 
     private record Claim(int start, int end, int shard) {}
 
-    static List<String> findProblems(List<SnapshotInfo> snapshots) {
+    /** {@code stopId} is the stop that every snapshot must name, or null to infer it. */
+    static List<String> findProblems(List<SnapshotInfo> snapshots, @Nullable String stopId) {
         if (snapshots.isEmpty()) {
             return List.of("it holds no intact snapshot");
         }
         List<String> problems = new ArrayList<>(findForeignSnapshots(snapshots));
+        if (problems.isEmpty()) {
+            problems.addAll(
+                    stopId == null ? findSuccessiveStops(snapshots) : findSnapshotsWithoutStop(snapshots, stopId));
+        }
         problems.addAll(findMissingOrRepeatedShards(snapshots));
         // Any problem above would show again as one gap or overlap for each range of the shard.
         return problems.isEmpty()
@@ -59,6 +65,39 @@ final class BackupChecks {
                         + getOrigins(snapshot).get(0).describeOrigin() + ", but others have "
                         + expected.describeOrigin())
                 .toList();
+    }
+
+    /**
+     * A header names every stop in effect, and not the one for which the snapshot was taken. If each of two snapshots has a
+     * stop that the other lacks, the stop that they share may be a longer hold that spans two backups.
+     */
+    private static List<String> findSuccessiveStops(List<SnapshotInfo> snapshots) {
+        List<SnapshotInfo> byStopCount = snapshots.stream()
+                .sorted(Comparator.comparingInt(
+                        snapshot -> snapshot.header().stopIds().size()))
+                .toList();
+        for (int index = 1; index < byStopCount.size(); index++) {
+            SnapshotInfo first = byStopCount.get(index - 1);
+            SnapshotInfo second = byStopCount.get(index);
+            if (!second.header().stopIds().containsAll(first.header().stopIds())) {
+                return List.of(
+                        describeStops(first) + ", but " + describeStops(second)
+                                + ", so one may be from another backup; pass --stop-id with the stop for which the backup was taken");
+            }
+        }
+        return List.of();
+    }
+
+    private static List<String> findSnapshotsWithoutStop(List<SnapshotInfo> snapshots, String stopId) {
+        return snapshots.stream()
+                .filter(snapshot -> !snapshot.header().stopIds().contains(stopId))
+                .map(snapshot -> describeStops(snapshot) + ", not under '" + stopId + "'")
+                .toList();
+    }
+
+    private static String describeStops(SnapshotInfo snapshot) {
+        return "shard " + snapshot.header().shard() + " (" + snapshot.path().getFileName()
+                + ") was taken under the stops " + snapshot.header().stopIds();
     }
 
     private static List<Origin> getOrigins(SnapshotInfo snapshot) {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The verified snapshots of every shard from one stop, in order of shard. */
 public final class BackupSet implements RestoreSource {
@@ -26,13 +27,19 @@ public final class BackupSet implements RestoreSource {
         this.snapshots = snapshots;
     }
 
+    public static BackupSet verifyDirectory(Path directory) throws IOException, InterruptedException {
+        return verifyDirectory(directory, null);
+    }
+
     /**
      * Reads every snapshot in {@code directory}, whatever its name. Other files are ignored.
      *
+     * @param stopId the stop under which every snapshot must have been taken, or null to infer it
      * @throws io.shardfence.api.admin.AdminException {@code rejected}, naming each shard that is missing, truncated,
      *     corrupt or from another backup
      */
-    public static BackupSet verifyDirectory(Path directory) throws IOException, InterruptedException {
+    public static BackupSet verifyDirectory(Path directory, @Nullable String stopId)
+            throws IOException, InterruptedException {
         if (!Files.isDirectory(directory)) {
             throw new IllegalArgumentException(directory + " is not a directory");
         }
@@ -45,7 +52,7 @@ public final class BackupSet implements RestoreSource {
                                 .thenComparing(SnapshotInfo::path))
                         .toList();
         List<String> problems = new ArrayList<>(corruptions.stream().sorted().toList());
-        problems.addAll(BackupChecks.findProblems(snapshots));
+        problems.addAll(BackupChecks.findProblems(snapshots, stopId));
         if (!problems.isEmpty()) {
             int omittedCount = Math.max(0, problems.size() - MAX_REPORTED_PROBLEMS);
             throw Failures.createRejected(directory + " is not a valid backup: "
@@ -59,9 +66,12 @@ public final class BackupSet implements RestoreSource {
         return snapshots;
     }
 
-    /** Returns shard 0's header, whose cluster id, map version and chunk count all the snapshots share. */
+    /** Returns the earliest header, whose time is the backup's. All snapshots share its cluster id, map version and chunk count. */
     public Header getFirstHeader() {
-        return snapshots.get(0).header();
+        return snapshots.stream()
+                .map(SnapshotInfo::header)
+                .min(Comparator.comparingLong(Header::timeUs))
+                .orElseThrow();
     }
 
     @Override

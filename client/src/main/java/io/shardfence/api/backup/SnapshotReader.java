@@ -59,7 +59,8 @@ public final class SnapshotReader {
             return false;
         }
         try (InputStream input = Files.newInputStream(path)) {
-            return name.endsWith(SnapshotFormat.FILE_SUFFIX)
+            // On a foreign file system, macOS stores the attributes of NAME in the file ._NAME.
+            return (name.endsWith(SnapshotFormat.FILE_SUFFIX) && !name.startsWith("._"))
                     || ByteBuffer.wrap(input.readNBytes(SnapshotFormat.MAGIC.remaining()))
                             .equals(SnapshotFormat.MAGIC);
         }

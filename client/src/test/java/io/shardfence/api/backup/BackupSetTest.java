@@ -40,6 +40,7 @@ class BackupSetTest {
     @Test
     void intactSetVerifiesWhateverElseTheDirectoryHolds() throws Exception {
         Files.writeString(directory.resolve("README"), "notes");
+        Files.write(directory.resolve("._shard-0.snapshot"), new byte[] {0, 5, 0x16, 7});
         Files.copy(getPath(0), directory.resolve(".shard-0.snapshot.1.partial"));
         Files.move(getPath(1), directory.resolve("renamed"));
 
@@ -120,6 +121,28 @@ class BackupSetTest {
         writeSnapshot(createHeader(0, "cluster", 7, List.of("other-tool", "stop"), 0, 1), List.of());
 
         assertThat(BackupSet.verifyDirectory(directory).getSnapshots()).hasSize(SHARD_COUNT);
+    }
+
+    @Test
+    void snapshotsOfTwoStopsAreRejectedBesideAHoldThatSpansBoth() throws Exception {
+        writeSnapshot(createHeader(0, "cluster", 7, List.of("stop", "night-2"), 0, 1), List.of());
+        writeSnapshot(createHeader(2, "cluster", 7, List.of("stop", "night-1"), 2, 3), List.of());
+
+        expectRejection("shard 2 (shard-2.snapshot) was taken under the stops [stop, night-1]");
+        assertThatThrownBy(() -> BackupSet.verifyDirectory(directory, "night-2"))
+                .hasMessageContainingAll("shard 1", "shard 2", "not under 'night-2'");
+        assertThat(BackupSet.verifyDirectory(directory, "stop").getSnapshots()).hasSize(SHARD_COUNT);
+    }
+
+    @Test
+    void timeOfTheSetIsThatOfItsOldestSnapshot() throws Exception {
+        Header old = createHeader(0);
+        writeSnapshot(
+                new Header("cluster", 0, SHARD_COUNT, SHARD_COUNT, old.stopIds(), 7, old.timeUs() + 1, old.chunks(), 0),
+                List.of());
+
+        assertThat(BackupSet.verifyDirectory(directory).getFirstHeader().timeUs())
+                .isEqualTo(old.timeUs());
     }
 
     @Test
