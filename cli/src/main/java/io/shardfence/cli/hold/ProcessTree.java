@@ -4,7 +4,10 @@ import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -14,32 +17,46 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A command and its descendants, including those whose parent has exited. A daemon, which is an orphan in a session of
- * its own, is not part of it.
+ * A command and its descendants, including those whose parent has exited. A daemon, which has been an orphan in another
+ * session for {@link #DAEMON_DELAY} without an interrupt, is not part of it.
  */
 final class ProcessTree {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    /** A signal to the process group can end a tool's parent before the JVM has turned that signal into an interrupt. */
+    private static final Duration DAEMON_DELAY = Duration.ofSeconds(1);
+
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int WNOHANG = 1;
 
     private final Set<ProcessHandle> earlierChildren =
             ProcessHandle.current().children().collect(Collectors.toSet());
     private final Set<ProcessHandle> members = new LinkedHashSet<>();
+    private final Set<ProcessHandle> daemons = new HashSet<>();
+    /** When each orphan was first seen in another session. */
+    private final Map<ProcessHandle, Long> detachTimesNs = new HashMap<>();
+
     private final Consumer<String> notices;
+    private final Duration daemonDelay;
     private final Process root;
     private boolean isTerminating;
 
-    private ProcessTree(ProcessBuilder builder, Consumer<String> notices) throws IOException {
+    private ProcessTree(ProcessBuilder builder, Consumer<String> notices, Duration daemonDelay) throws IOException {
+        this.daemonDelay = daemonDelay;
         this.notices = notices;
         root = builder.start();
     }
 
     /** Returns the command's exit code, or if interrupted ends the tree and throws. Either way, none of its processes is left. */
     static int runCommand(ProcessBuilder builder, Consumer<String> notices) throws IOException, InterruptedException {
+        return runCommand(builder, notices, DAEMON_DELAY);
+    }
+
+    static int runCommand(ProcessBuilder builder, Consumer<String> notices, Duration daemonDelay)
+            throws IOException, InterruptedException {
         setSubreaper(true);
         try {
-            return new ProcessTree(builder, notices).awaitExit();
+            return new ProcessTree(builder, notices, daemonDelay).awaitExit();
         } finally {
             setSubreaper(false);
         }
@@ -56,9 +73,10 @@ final class ProcessTree {
         try {
             while (!root.waitFor(1, TimeUnit.SECONDS)) {
                 reapOrphans();
+                refreshDaemons();
             }
             for (int pollCount = 0; refreshMembers(); pollCount++) {
-                if (pollCount == Duration.ofSeconds(1).dividedBy(POLL_INTERVAL)) {
+                if (pollCount == DAEMON_DELAY.dividedBy(POLL_INTERVAL)) {
                     notices.accept("The hold stays until the command's background processes exit: " + formatMembers());
                 }
                 Thread.sleep(POLL_INTERVAL.toMillis());
@@ -91,15 +109,29 @@ final class ProcessTree {
     /** Returns whether any process is left. One that exits during the scan stays a member, so its children are found next time. */
     private boolean refreshMembers() {
         reapOrphans();
-        // A daemon is in this session from its fork until its call of setsid. A terminated process can leave a child in
-        // another.
-        members.removeIf(process -> !process.isAlive() || !isTerminating);
-        int session = callLibc("getsid", 0);
-        listOrphans()
-                .filter(orphan -> callLibc("getsid", (int) orphan.pid()) == session)
-                .forEach(members::add);
+        if (!isTerminating) {
+            members.clear();
+            refreshDaemons();
+        }
+        members.removeIf(process -> !process.isAlive());
+        listOrphans().filter(orphan -> !daemons.contains(orphan)).forEach(members::add);
         members.addAll(members.stream().flatMap(ProcessHandle::descendants).toList());
         return !members.isEmpty();
+    }
+
+    private void refreshDaemons() {
+        int session = callLibc("getsid", 0);
+        Set<ProcessHandle> detachedOrphans = listOrphans()
+                .filter(orphan -> callLibc("getsid", (int) orphan.pid()) != session)
+                .collect(Collectors.toSet());
+        detachTimesNs.keySet().retainAll(detachedOrphans);
+        daemons.retainAll(detachedOrphans);
+        long nowNs = System.nanoTime();
+        for (ProcessHandle orphan : detachedOrphans) {
+            if (nowNs - detachTimesNs.computeIfAbsent(orphan, unused -> nowNs) >= daemonDelay.toNanos()) {
+                daemons.add(orphan);
+            }
+        }
     }
 
     /** The JDK reaps only the processes that it has started, and counts a zombie as alive. */

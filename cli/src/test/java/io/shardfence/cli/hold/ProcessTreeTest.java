@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +33,31 @@ class ProcessTreeTest {
 
         assertThatThrownBy(task::get).hasCauseInstanceOf(InterruptedException.class);
         assertThat(tool.isAlive()).isFalse();
+    }
+
+    /** As after a signal to the process group, the script's exit precedes the interrupt. */
+    @Test
+    void interruptEndsAToolInAnotherSessionThatHasJustLostItsParent() throws Exception {
+        ProcessBuilder builder =
+                createScript("setsid bash -c 'echo $$ > pid.new; mv pid.new pid; exec tail -f /dev/null' & wait");
+        FutureTask<Integer> task =
+                new FutureTask<>(() -> ProcessTree.runCommand(builder, notice -> {}, Duration.ofDays(1)));
+        Thread thread = new Thread(task);
+        thread.start();
+        TestCluster.waitUntil("the tool runs", () -> Files.exists(directory.resolve("pid")));
+        ProcessHandle tool = findProcess();
+        try {
+            ProcessHandle script = tool.parent().orElseThrow();
+            script.destroy();
+            TestCluster.waitUntil("the script has exited", () -> !script.isAlive());
+
+            thread.interrupt();
+
+            assertThatThrownBy(task::get).hasCauseInstanceOf(InterruptedException.class);
+            assertThat(tool.isAlive()).isFalse();
+        } finally {
+            tool.destroyForcibly();
+        }
     }
 
     @Test
