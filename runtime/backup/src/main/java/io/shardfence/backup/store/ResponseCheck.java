@@ -17,10 +17,15 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
  * the headers or of the body, and the SDK parses an empty body as an empty listing.
  */
 final class ResponseCheck implements ExecutionInterceptor {
+    private static final int MIN_STATUS_CODE = 100;
+
     @Override
     public Optional<InputStream> modifyHttpResponseContent(
             Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
         SdkHttpResponse response = context.httpResponse();
+        if (response.statusCode() < MIN_STATUS_CODE) {
+            throw RetryableException.create("the status line ends inside its code, " + response.statusCode());
+        }
         Optional<String> length = response.firstMatchingHeader("Content-Length");
         // A chunked body and an XML document each mark their own end.
         if (context.request() instanceof GetObjectRequest

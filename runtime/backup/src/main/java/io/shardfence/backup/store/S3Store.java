@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -53,10 +54,7 @@ final class S3Store implements ObjectStore {
                         .addExecutionInterceptor(new ResponseCheck())
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
-                                .retryOnException(failure -> failure instanceof S3Exception refusal
-                                        && "ConditionalRequestConflict"
-                                                .equals(refusal.awsErrorDetails()
-                                                        .errorCode()))
+                                .retryOnException(S3Store::isTransientFailure)
                                 .build()));
         if (!access.getS3Endpoint().isEmpty()) {
             builder.endpointOverride(URI.create(access.getS3Endpoint())).forcePathStyle(true);
@@ -190,6 +188,14 @@ final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
+    }
+
+    /** These add to the SDK's own retry conditions. An XML document that does not parse was cut. */
+    private static boolean isTransientFailure(Throwable failure) {
+        return failure.getCause() instanceof XMLStreamException
+                || (failure instanceof S3Exception refusal
+                        && "ConditionalRequestConflict"
+                                .equals(refusal.awsErrorDetails().errorCode()));
     }
 
     private Iterable<ListObjectsV2Response> listPages(String directory, @Nullable String delimiter) {

@@ -20,15 +20,22 @@ import org.junit.jupiter.params.provider.EnumSource;
 class S3StoreTest {
     enum Fault {
         CLOSE_BEFORE_RESPONSE,
+        CLOSE_INSIDE_PROTOCOL_NAME,
+        CLOSE_INSIDE_STATUS_CODE,
         CLOSE_AFTER_STATUS_LINE,
         CLOSE_INSIDE_TRANSFER_ENCODING,
         CLOSE_AFTER_HEADERS,
         CLOSE_BEFORE_LAST_BYTE,
+        CLOSE_INSIDE_BODY_WITHOUT_LENGTH,
         SERVICE_UNAVAILABLE;
 
         String alterResponse(String response) {
             return switch (this) {
                 case CLOSE_BEFORE_RESPONSE -> "";
+                case CLOSE_INSIDE_PROTOCOL_NAME -> "HTT";
+                case CLOSE_INSIDE_STATUS_CODE -> response.substring(0, "HTTP/1.1 20".length());
+                case CLOSE_INSIDE_BODY_WITHOUT_LENGTH ->
+                    CLOSE_BEFORE_LAST_BYTE.alterResponse(response).replaceFirst("Content-Length: \\d+\r\n", "");
                 case CLOSE_AFTER_STATUS_LINE -> response.substring(0, response.indexOf("\r\n") + 2);
                 case CLOSE_INSIDE_TRANSFER_ENCODING ->
                     CLOSE_AFTER_STATUS_LINE.alterResponse(response) + "Transfer-Encoding: chu";
