@@ -33,7 +33,12 @@ public abstract class RunNodeCommand extends CliCommand {
             throw new IllegalArgumentException(
                     name + " is a " + actualRole + "; run `shardfence " + actualRole + " --node " + name + "`");
         }
-        NodeProcess.run(file, name, bootstrap, onFormed, logicExecutor -> new ServerWorkers(file, logicExecutor));
+        NodeProcess.run(
+                file,
+                name,
+                bootstrap,
+                onFormed,
+                (logicExecutor, topologySupplier) -> new ServerWorkers(file, logicExecutor, topologySupplier));
         throw new IllegalStateException("the node returned instead of ending the process");
     }
 

@@ -2,12 +2,18 @@ package io.shardfence.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowList;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -37,6 +43,18 @@ class BatchedRestoreTest {
         assertThat(target.sendGet(target.getFirstServer().name(), "/metrics").body())
                 .as("fewer than 100 operations")
                 .containsPattern("shardfence_operations_total\\{result=\"ok\"} \\d{1,2}\\b");
+        try (ShardfenceClient client =
+                ShardfenceClient.connect(target.getLocalCluster().getClusterFilePath())) {
+            ByteString batch = RowList.newBuilder()
+                    .addRows(Row.getDefaultInstance())
+                    .build()
+                    .toByteString();
+            assertThat(client.execute(OperationKind.OPERATION_KIND_REPLACE, ByteString.EMPTY, batch)
+                            .join()
+                            .status())
+                    .as("a batch outside a restore")
+                    .isEqualTo(DataResult.Status.INVALID);
+        }
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
     }
 
@@ -69,6 +87,21 @@ class BatchedRestoreTest {
         disk.slowSyncs();
 
         target.runJson(0, "restore", directory.toString());
+
+        assertThat(TestRows.readRows(target)).isEqualTo(rows);
+    }
+
+    @Test
+    void serverLoadsARepositoryAfterItsCoordinatorWasReplaced(@TempDir Path directory) {
+        Map<String, String> rows = TestRows.createRows(100);
+        TestRows.writeRows(source, rows);
+        source.runJson(0, "backup", "--repository", directory.toString());
+        target.runJson(0, "node", "add", "coordinator-2", "--role", "coordinator");
+        target.getLocalCluster().startNode("coordinator-2");
+        target.runJson(0, "node", "remove", "coordinator-1", "--wait");
+        target.killNode("coordinator-1");
+
+        target.runJson(0, "restore", "--repository", directory.toString());
 
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
     }

@@ -55,10 +55,12 @@ public final class ShardfenceClient implements AutoCloseable {
     private final ClusterFile file;
     private final OrderedWrites writes;
     private final long timeoutMs;
+    private final long restoreToken;
 
     private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken) {
         this.file = file;
         this.timeoutMs = timeoutMs;
+        this.restoreToken = restoreToken;
         runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests("the client failed: " + cause));
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
@@ -84,8 +86,13 @@ public final class ShardfenceClient implements AutoCloseable {
         return new ShardfenceClient(file, timeoutMs, restoreToken);
     }
 
-    public static ShardfenceClient connectForRestore(ClusterFile file, Duration timeout, long restoreToken) {
-        return new ShardfenceClient(file, clampTimeout(timeout).toMillis(), restoreToken);
+    /** {@code topology} names the current nodes, of which {@code file} may list none. */
+    public static ShardfenceClient connectForRestore(
+            ClusterFile file, Topology topology, Duration timeout, long restoreToken) {
+        ShardfenceClient loader =
+                new ShardfenceClient(file, clampTimeout(timeout).toMillis(), restoreToken);
+        loader.runtime.execute(() -> loader.client.setTopology(topology));
+        return loader;
     }
 
     public CompletableFuture<Optional<byte[]>> get(byte[] key) {
@@ -133,6 +140,13 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Runs any operation at once, without copying its bytes. The future never fails: a failure is a status of the result. */
     public CompletableFuture<DataResult> execute(OperationKind kind, ByteString key, ByteString value) {
+        // An abandoned batch is ordered only before later writes of its first key. The restore's fence covers the
+        // others.
+        if (restoreToken == 0
+                && (kind == OperationKind.OPERATION_KIND_LOAD || kind == OperationKind.OPERATION_KIND_REPLACE)) {
+            return CompletableFuture.completedFuture(
+                    DataResult.createFailure(Status.INVALID, "only a restore may send " + kind));
+        }
         return submitOperation(
                 key.size() + value.size(), callback -> client.execute(kind, key, value, timeoutMs, callback));
     }

@@ -13,6 +13,7 @@ import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.HttpServer;
@@ -37,7 +38,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +56,7 @@ public final class NodeProcess {
     private final NodeEntry node;
     private final boolean bootstrap;
     private final Runnable onFormed;
-    private final Function<Executor, BackupWorkers> workersFactory;
+    private final BiFunction<Executor, Supplier<Topology>, BackupWorkers> workersFactory;
     private final CompletableFuture<EventLoopRuntime> runtimeFuture = new CompletableFuture<>();
 
     private volatile @Nullable DamagedStoreFiles storeReplacement;
@@ -66,7 +68,7 @@ public final class NodeProcess {
             NodeEntry node,
             boolean bootstrap,
             Runnable onFormed,
-            Function<Executor, BackupWorkers> workersFactory) {
+            BiFunction<Executor, Supplier<Topology>, BackupWorkers> workersFactory) {
         this.workersFactory = workersFactory;
         this.onFormed = onFormed;
         this.file = file;
@@ -79,7 +81,7 @@ public final class NodeProcess {
      *
      * @param bootstrap whether a coordinator without a replica founds the coordinator group
      * @param onFormed runs once, on another thread, when a coordinator has applied an entry of the cluster's log
-     * @param workersFactory creates a server's backup workers, given the executor of its logic thread
+     * @param workersFactory creates a server's backup workers, given the executor of its logic thread and its topology
      * @throws ConfigException if the cluster file or the credentials do not allow the node to start
      */
     public static void run(
@@ -87,7 +89,7 @@ public final class NodeProcess {
             String nodeName,
             boolean bootstrap,
             Runnable onFormed,
-            Function<Executor, BackupWorkers> workersFactory) {
+            BiFunction<Executor, Supplier<Topology>, BackupWorkers> workersFactory) {
         NodeProcess process = new NodeProcess(file, file.getNode(nodeName), bootstrap, onFormed, workersFactory);
         process.checkBootstrap();
         PlatformCheck.checkPlatform();
@@ -187,7 +189,7 @@ public final class NodeProcess {
                 client.setTopology(topology);
                 groupSize.onTopology(topology);
             });
-            server.setBackupWorkers(workersFactory.apply(runtime));
+            server.setBackupWorkers(workersFactory.apply(runtime, server::getTopology));
 
             runtime.addEndpoint(server);
             server.enableStoreReplacement(replacement);

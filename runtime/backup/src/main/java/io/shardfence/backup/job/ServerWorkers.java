@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ProbeRepository;
 import io.shardfence.protocol.wire.RepositoryAccess;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,7 @@ public final class ServerWorkers implements BackupWorkers {
 
     private final ClusterFile clusterFile;
     private final Executor logicExecutor;
+    private final Supplier<Topology> topologySupplier;
 
     private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT, ServerWorkers::createThread);
     /** A probe must not wait for the uploads of another backup. */
@@ -54,7 +57,9 @@ public final class ServerWorkers implements BackupWorkers {
                 throws IOException, InterruptedException;
     }
 
-    public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor) {
+    /** {@code topologySupplier} is called only on the logic thread. */
+    public ServerWorkers(ClusterFile clusterFile, Executor logicExecutor, Supplier<Topology> topologySupplier) {
+        this.topologySupplier = topologySupplier;
         this.clusterFile = clusterFile;
         this.logicExecutor = logicExecutor;
     }
@@ -76,11 +81,12 @@ public final class ServerWorkers implements BackupWorkers {
 
     @Override
     public Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener) {
+        Topology topology = topologySupplier.get();
         return startWork(slice.getRepository(), listener, (repository, reporter) -> {
             BackupReader reader = new BackupReader(repository, new Catalog(repository).readManifest(backupId));
             RowCounter counter = new RowCounter();
             try (ShardfenceClient client =
-                    ShardfenceClient.connectForRestore(clusterFile, WRITE_TIMEOUT, slice.getRestoreToken())) {
+                    ShardfenceClient.connectForRestore(clusterFile, topology, WRITE_TIMEOUT, slice.getRestoreToken())) {
                 RowLoader.replaceRows(
                         client,
                         loader -> reader.readSlice(slice.getSliceIndex(), slice.getSlicesPerPart(), (key, value) -> {
