@@ -2,10 +2,16 @@ package io.shardfence.api.local;
 
 import io.shardfence.config.NodeEntry;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -22,10 +28,18 @@ public final class Ports {
     private static final int MAX_PORT = 65_535;
     private static final int MAX_RANGE_ATTEMPTS = 100;
 
+    /** A reservation covers whole blocks, so its last one usually has room for added nodes. */
+    private static final int BLOCK_PORT_COUNT = 32;
+
+    private static final int MAX_RESERVATION_COUNT = 8;
+    /** Oldest first. A UDP socket on a block's first port excludes other callers, and leaves the TCP ports free. */
+    private static final Deque<List<DatagramSocket>> RESERVATIONS = new ArrayDeque<>();
+
     private Ports() {}
 
     /**
-     * Returns the first of {@code portCount} consecutive free ports. It is random, so concurrent callers differ. The ports
+     * Returns the first of {@code portCount} consecutive free ports. No other caller on this machine gets them until this
+     * process has exited, or has reserved {@link #MAX_RESERVATION_COUNT} newer ranges. The ports
      * are not ephemeral, so no outgoing connection takes the port of a node that is down.
      */
     public static int findFreeRange(int portCount) {
@@ -38,14 +52,15 @@ public final class Ports {
         }
     }
 
-    static int findFreeRange(int portCount, int minEphemeralPort, int maxEphemeralPort) {
+    static synchronized int findFreeRange(int portCount, int minEphemeralPort, int maxEphemeralPort) {
         for (int minPort : new int[] {MIN_PREFERRED_PORT, MIN_PORT}) {
             int[] basePorts = IntStream.rangeClosed(minPort, MAX_PORT - portCount + 1)
+                    .filter(port -> port % BLOCK_PORT_COUNT == 0)
                     .filter(port -> port + portCount <= minEphemeralPort || port > maxEphemeralPort)
                     .toArray();
             for (int attempt = 0; attempt < MAX_RANGE_ATTEMPTS && basePorts.length > 0; attempt++) {
                 int basePort = basePorts[ThreadLocalRandom.current().nextInt(basePorts.length)];
-                if (IntStream.range(basePort, basePort + portCount).allMatch(port -> isFree(LOOPBACK_HOST, port))) {
+                if (reserveRange(basePort, portCount)) {
                     return basePort;
                 }
             }
@@ -59,6 +74,27 @@ public final class Ports {
                 .mapToInt(Integer::intValue)
                 .filter(port -> !isFree(node.listenHost(), port))
                 .findFirst();
+    }
+
+    /** It probes only reserved ports, because a probe would make another caller's node fail to bind. */
+    private static boolean reserveRange(int basePort, int portCount) {
+        List<DatagramSocket> sockets = new ArrayList<>();
+        try {
+            for (int port = basePort; port < basePort + portCount; port += BLOCK_PORT_COUNT) {
+                sockets.add(new DatagramSocket(new InetSocketAddress(LOOPBACK_HOST, port)));
+            }
+            if (IntStream.range(basePort, basePort + portCount).allMatch(port -> isFree(LOOPBACK_HOST, port))) {
+                RESERVATIONS.add(sockets);
+                if (RESERVATIONS.size() > MAX_RESERVATION_COUNT) {
+                    RESERVATIONS.remove().forEach(DatagramSocket::close);
+                }
+                return true;
+            }
+        } catch (SocketException e) {
+            // Another caller has reserved one of the blocks.
+        }
+        sockets.forEach(DatagramSocket::close);
+        return false;
     }
 
     private static boolean isFree(String host, int port) {
