@@ -59,6 +59,20 @@ class MembershipCommandsTest {
     }
 
     @Test
+    void replacedNodesThatCannotStartDoNotFailLocalUp() throws IOException {
+        for (String name : List.of("server-3", "coordinator-3")) {
+            cluster.killNode(name);
+            Files.write(cluster.getDataDirectory(name).resolve("identity.properties"), new byte[0]);
+        }
+        cluster.runJson(0, "node", "replace", "server-3", "server-4");
+        cluster.runJson(0, "node", "remove", "coordinator-3");
+
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+
+        assertThat(cluster.getLocalCluster().getNode("server-4").process()).isNotNull();
+    }
+
+    @Test
     void dryRunShowsTheReplicasThatWouldMoveAndChangesNothing() {
         List<String> nodes = listNodes();
 

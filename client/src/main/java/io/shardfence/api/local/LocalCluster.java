@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -155,27 +154,25 @@ public final class LocalCluster {
 
     /** Only the coordinators know whether a leaving node has left, and their quorum may need a leaving coordinator. */
     private void startMembers(Startup startup) {
-        List<LocalNode> leavingNodes =
-                getClusterFile().leavingNames().stream().map(this::getNode).toList();
+        List<String> leavingNames = getClusterFile().leavingNames();
+        List<LocalNode> leavingNodes = leavingNames.stream().map(this::getNode).toList();
         List<LocalNode> leavingCoordinators = leavingNodes.stream()
-                .filter(node -> node.entry().role() == NodeEntry.Role.COORDINATOR
-                        && node.process() == null
-                        && Files.exists(node.dataDirectory())
-                        && Ports.findBusyPort(node.entry()).isEmpty())
+                .filter(node -> node.entry().role() == NodeEntry.Role.COORDINATOR && Files.exists(node.dataDirectory()))
                 .toList();
-        startup.startNodes(
-                Stream.concat(getNodes().stream(), leavingCoordinators.stream()).toList());
+        startup.launchOptionalNodes(leavingCoordinators);
+        startup.startNodes(getNodes().stream()
+                .filter(node -> !leavingNames.contains(node.entry().name()))
+                .toList());
         if (!leavingNodes.isEmpty()) {
             List<NodeSummary> members = startup.awaitMembers();
-            for (LocalNode node : leavingCoordinators) {
-                if (!node.entry().isMemberOf(members)) {
-                    startup.cancelLaunch(node);
-                }
-            }
-            startup.startNodes(leavingNodes.stream()
+            leavingCoordinators.stream()
+                    .filter(node -> !node.entry().isMemberOf(members))
+                    .forEach(startup::cancelLaunch);
+            startup.launchOptionalNodes(leavingNodes.stream()
                     .filter(node -> node.entry().isMemberOf(members))
                     .map(node -> getNode(node.entry().name()))
                     .toList());
+            startup.awaitOptionalNodes();
         }
         startup.awaitServingShards();
     }

@@ -16,9 +16,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** One attempt to bring some nodes of a local cluster up. It fails as soon as a process that it launched exits. */
+/** One attempt to bring some nodes of a local cluster up. It fails as soon as a required process that it launched exits. */
 final class Startup implements AutoCloseable {
     /** Generous, because hundreds of JVMs may share two cores. A failure of a node is reported at once. */
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
@@ -33,6 +36,7 @@ final class Startup implements AutoCloseable {
     private final AdminClient admin;
     private final boolean bootstrap;
     private final List<Launch> launches = new ArrayList<>();
+    private final List<Launch> optionalLaunches = new ArrayList<>();
     private String waitReason = "";
 
     private record Launch(LocalNode node, Process process, long logOffset) {}
@@ -48,13 +52,31 @@ final class Startup implements AutoCloseable {
         List<LocalNode> stoppedNodes =
                 nodes.stream().filter(node -> !isRunning(node)).toList();
         stoppedNodes.forEach(node -> checkPorts(node.entry()));
-        stoppedNodes.forEach(this::launchNode);
+        stoppedNodes.forEach(node -> launches.add(launchNode(node)));
         for (LocalNode node : stoppedNodes) {
             if (!Polling.waitUntil(START_TIMEOUT, () -> isAnswering(node.entry()))) {
                 throw new LocalClusterException(node.entry().name() + " did not open its ports within "
                         + START_TIMEOUT.toSeconds() + " s; see " + node.logFile());
             }
         }
+    }
+
+    /** Launches those of {@code nodes} that can be launched, once each. Their exit is no failure. */
+    void launchOptionalNodes(List<LocalNode> nodes) {
+        nodes.stream()
+                .filter(node -> findOptionalLaunch(node).isEmpty()
+                        && Ports.findBusyPort(node.entry()).isEmpty())
+                .filter(node -> node.process() == null || !processes.isRunning(node.process()))
+                .forEach(node -> optionalLaunches.add(launchNode(node)));
+    }
+
+    /** Returns when each optional node answers or has exited, or after {@link AdminClient#DEFAULT_TIMEOUT}. */
+    void awaitOptionalNodes() {
+        Polling.waitUntil(
+                AdminClient.DEFAULT_TIMEOUT,
+                () -> optionalLaunches.stream()
+                        .allMatch(launch -> !launch.process().isAlive()
+                                || isAnswering(launch.node().entry())));
     }
 
     /** Returns the nodes that the coordinator leader lists, once there is one. */
@@ -71,31 +93,31 @@ final class Startup implements AutoCloseable {
             }
         });
         if (!answered) {
-            throw new LocalClusterException(
-                    "the coordinators did not answer within " + START_TIMEOUT.toSeconds() + " s: " + waitReason);
+            throw new LocalClusterException("the coordinators did not answer within " + START_TIMEOUT.toSeconds()
+                    + " s: " + waitReason + describeOptionalExits());
         }
         return members;
     }
 
-    /** Kills the process that this has launched for {@code node}. */
+    /** Kills the process of the optional {@code node}, if this has launched one. */
     void cancelLaunch(LocalNode node) {
-        Launch launch = launches.stream()
-                .filter(candidate -> candidate.node().equals(node))
-                .findFirst()
-                .orElseThrow();
-        launches.remove(launch);
-        launch.process().destroyForcibly().onExit().join();
+        findOptionalLaunch(node).ifPresent(launch -> {
+            optionalLaunches.remove(launch);
+            launch.process().destroyForcibly().onExit().join();
+        });
     }
 
     void awaitServingShards() {
         if (!Polling.waitUntil(START_TIMEOUT, this::areShardsServing)) {
-            throw new LocalClusterException(
-                    "the cluster did not serve within " + START_TIMEOUT.toSeconds() + " s: " + waitReason);
+            throw new LocalClusterException("the cluster did not serve within " + START_TIMEOUT.toSeconds() + " s: "
+                    + waitReason + describeOptionalExits());
         }
     }
 
     List<ProcessHandle> getLaunchedProcesses() {
-        return launches.stream().map(launch -> launch.process().toHandle()).toList();
+        return Stream.concat(launches.stream(), optionalLaunches.stream())
+                .map(launch -> launch.process().toHandle())
+                .toList();
     }
 
     @Override
@@ -126,10 +148,16 @@ final class Startup implements AutoCloseable {
         }
     }
 
-    private void launchNode(LocalNode node) {
+    private Optional<Launch> findOptionalLaunch(LocalNode node) {
+        return optionalLaunches.stream()
+                .filter(launch -> launch.node().entry().equals(node.entry()))
+                .findFirst();
+    }
+
+    private Launch launchNode(LocalNode node) {
         try {
             long logOffset = node.logFile().toFile().length();
-            launches.add(new Launch(node, processes.launchNode(node.entry(), bootstrap, node.logFile()), logOffset));
+            return new Launch(node, processes.launchNode(node.entry(), bootstrap, node.logFile()), logOffset);
         } catch (IOException e) {
             throw new LocalClusterException("cannot launch " + node.entry().name(), e);
         }
@@ -163,12 +191,23 @@ final class Startup implements AutoCloseable {
     private void checkLaunches() {
         for (Launch launch : launches) {
             if (!launch.process().isAlive()) {
-                Path logFile = launch.node().logFile();
-                throw new LocalClusterException(launch.node().entry().name() + " exited with code "
-                        + launch.process().exitValue() + "; " + logFile + " ends with:\n"
-                        + readLogExcerpt(logFile, launch.logOffset()));
+                throw new LocalClusterException(describeExit(launch));
             }
         }
+    }
+
+    private String describeOptionalExits() {
+        return optionalLaunches.stream()
+                .filter(launch -> !launch.process().isAlive())
+                .map(launch -> "\n" + describeExit(launch))
+                .collect(Collectors.joining());
+    }
+
+    private static String describeExit(Launch launch) {
+        Path logFile = launch.node().logFile();
+        return launch.node().entry().name() + " exited with code "
+                + launch.process().exitValue() + "; " + logFile + " ends with:\n"
+                + readLogExcerpt(logFile, launch.logOffset());
     }
 
     private static String readLogExcerpt(Path logFile, long offset) {
