@@ -19,6 +19,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Objects;
@@ -34,7 +35,7 @@ public final class DurableFiles {
 
     private DurableFiles() {}
 
-    /** Writes {@code text} so that a reader sees either the old file or the whole new one, which keeps the owner, group and mode. */
+    /** Writes {@code text} so that a reader sees either the old file or the whole new one, which keeps the owner, group, mode and ACL. */
     public static void replaceFile(Path path, String text) {
         writeAndRename(path, text, false);
     }
@@ -44,7 +45,7 @@ public final class DurableFiles {
         writeAndRename(path, text, true);
     }
 
-    /** Gives {@code target} the mode of {@code source} plus {@code addedPermissions}, and its owner and group where the caller may. */
+    /** Gives {@code target} the ACL and the mode of {@code source} plus {@code addedPermissions}, and its owner and group where the caller may. */
     public static void copyOwnerAndMode(Path source, Path target, Set<PosixFilePermission> addedPermissions)
             throws IOException {
         PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
@@ -52,6 +53,11 @@ public final class DurableFiles {
                 Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
         Set<PosixFilePermission> permissions = new HashSet<>(attributes.permissions());
         permissions.addAll(addedPermissions);
+        byte[] acl = PosixAcls.readAcl(source);
+        // The target may have inherited its directory's default ACL.
+        if (!Arrays.equals(acl, PosixAcls.readAcl(target))) {
+            PosixAcls.writeAcl(target, acl);
+        }
         // Some file systems have one fixed mode, and refuse every chmod.
         if (!view.readAttributes().permissions().equals(permissions)) {
             view.setPermissions(permissions);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -85,5 +86,21 @@ class DurableFilesTest {
 
         assertThat(target).hasContent("new");
         assertThat(link).isSymbolicLink();
+    }
+
+    @Test
+    void replacedFileKeepsItsAcl() throws IOException {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), "old");
+        // user::rw-, user:65534:r--, group::---, mask::r--, other::---, in the kernel's encoding
+        byte[] acl = HexFormat.of()
+                .parseHex("02000000" + "01000600ffffffff" + "02000400feff0000" + "04000000ffffffff" + "10000400ffffffff"
+                        + "20000000ffffffff");
+        PosixAcls.writeAcl(path, acl);
+
+        DurableFiles.replaceFile(path, "new");
+
+        assertThat(PosixAcls.readAcl(path)).isEqualTo(acl);
+        PosixAcls.writeAcl(path, new byte[0]);
+        assertThat(PosixAcls.readAcl(path)).isEmpty();
     }
 }
