@@ -14,8 +14,16 @@ import java.util.regex.Pattern;
 record Host(String name, String zone) {
     private static final Pattern SEPARATOR = Pattern.compile("\\h*[@,;]\\h*|\\h+");
     private static final String HOST_TITLE = "(host([ _-]?name)?s?|address|fqdns?)";
-    private static final String ZONE_TITLE =
-            "[\\h@,;]+\\[?(zone|rack|az|availability[ _-]?zone|dc|data[ _-]?cent(er|re)|region|site|location)s?]?";
+    private static final String ZONE_WORD =
+            "(zone|rack|az|availability[ _-]?zone|dc|data[ _-]?cent(er|re)|region|site|location)([ _-]?(name|id))?s?";
+    private static final String ZONE_TITLE = "[\\h@,;]+\\[?" + ZONE_WORD + "]?";
+    /** A field that consists only of words that occur in titles, such as {@code PrivateIpAddress}. */
+    private static final Pattern TITLE_WORDS = Pattern.compile(
+            "((host|name|node|server|machine|computer|instance|vm|ipv[46]|ip|address|addr|dns|fqdn|private|public|internal"
+                    + "|external|list|id|" + ZONE_WORD + ")s?[_-]?)++",
+            Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern UNDERLINE = Pattern.compile("[-=+|\\h,;]*");
     private static final Pattern AMBIGUOUS_TITLE =
             Pattern.compile("(name|(node|server|machine)([ _-]?name)?|ip([ _-]?address)?)s?", Pattern.CASE_INSENSITIVE);
     private static final Pattern HEADER = Pattern.compile(
@@ -30,10 +38,10 @@ record Host(String name, String zone) {
     private static void requireOneSpelling(String kind, List<String> names) {
         Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (String name : names) {
-            String first = spellings.putIfAbsent(name, name);
+            String first = spellings.putIfAbsent(name.replaceFirst("\\.$", ""), name);
             if (first != null && !first.equals(name)) {
-                throw new IllegalArgumentException(
-                        "the " + kind + " '" + first + "' and '" + name + "' differ only in case; use one spelling");
+                throw new IllegalArgumentException("the " + kind + " '" + first + "' and '" + name
+                        + "' differ only in case or a final dot; use one spelling");
             }
         }
     }
@@ -64,7 +72,23 @@ record Host(String name, String zone) {
                 throw new IllegalArgumentException(path + ": line " + (index + 1) + ": " + e.getMessage(), e);
             }
         }
+        if (!hasHeader && !hosts.isEmpty() && mayBeHeader(hosts.get(0), hosts.subList(1, hosts.size()))) {
+            throw new IllegalArgumentException(path + ": '" + hosts.get(0).name()
+                    + "' may be a header or a host; begin the file with the header 'host' or 'host zone'");
+        }
         return hosts;
+    }
+
+    /** No list of titles is complete, so a first line that is unlike all the others is suspect too. */
+    private static boolean mayBeHeader(Host first, List<Host> others) {
+        return TITLE_WORDS.matcher(first.name()).matches()
+                || (!first.hasDigitOrDot()
+                        && (TITLE_WORDS.matcher(first.zone()).matches()
+                                || (!others.isEmpty() && others.stream().allMatch(Host::hasDigitOrDot))));
+    }
+
+    private boolean hasDigitOrDot() {
+        return name.matches(".*[0-9.].*");
     }
 
     /** Returns whether the line is a header. */
@@ -77,13 +101,9 @@ record Host(String name, String zone) {
                         + hosts.get(0).name() + "'; put the header first, and begin any title with #");
             }
             return true;
-        } else if (!text.isBlank()) {
-            if (SEPARATOR.split(text, -1)[0].equalsIgnoreCase("zone")) {
+        } else if (!UNDERLINE.matcher(text).matches()) {
+            if (SEPARATOR.split(text, -1)[0].matches("(?i)" + ZONE_WORD) && hosts.isEmpty() && !hasHeader) {
                 throw new IllegalArgumentException("the columns must be HOST and then ZONE, but are '" + text + "'");
-            }
-            if (!hasHeader && hosts.isEmpty() && AMBIGUOUS_TITLE.matcher(text).matches()) {
-                throw new IllegalArgumentException(
-                        "'" + text + "' may be a header or a host; begin the file with the header 'host'");
             }
             if (!hasHeader && text.matches(".*[,;].*")) {
                 throw new IllegalArgumentException(

@@ -47,6 +47,8 @@ class InitCommandTest {
     @ValueSource(
             strings = {
                 "HOST ZONE\na x\nb y\nc z\n",
+                "host zone_name\na x\nb y\nc z\n",
+                "Host Zone\n---- ----\na x\nb y\nc z\n",
                 "fqdn\na x\nb y\nc z\n",
                 "hostname datacenter\na x\nb y\nc z\n",
                 "# inventory\nHostname\tAvailability Zone\na\tx\nb\ty\nc\tz\n",
@@ -74,6 +76,12 @@ class InitCommandTest {
     @ParameterizedTest
     @CsvSource({
         "Server|a|b|c, may be a header",
+        "instance az|a x|b y|c z, may be a header",
+        "PrivateIpAddress AvailabilityZone|a x|b y|c z, may be a header",
+        "Server list|a x|b y|c z, may be a header",
+        "Rechner Standort|db1 x|db2 y|db3 z, may be a header",
+        "rack host|x a|y b|z c, the columns must be HOST and then ZONE",
+        "db1.x|db1.x.|db2.x, differ only in case or a final dot",
         "DB1|db1|db2, hosts 'DB1' and 'db1' differ only in case",
         "a Zone-A|b zone-a|c zone-b, zones 'Zone-A' and 'zone-a' differ only in case"
     })
