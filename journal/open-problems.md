@@ -9,14 +9,12 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 |---|---|
 | volumes-1 | After a restore of volumes, the server with the newest volume starts late, with a shutdown token, and another is dead. `salvage` exits 0 without 240 acknowledged writes: `SalvageSources` compares bare indexes of two histories, and `SalvageReader` serves a diverged replica. |
 | volumes-3 | In the same state `recover --trust-disks` exits 0, and the shard stays down. By reading, a diverged replica yields only after a commit without it. |
-| archive-3 | After all coordinators were replaced, `restore --repository` never ends: `ServerWorkers` connects by the cluster file that its server read at its start. |
 | consensus-8, remainder | Beside a second wrong disk, the last second of writes before a store's damage is no floor, and can be lost. |
 | core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. |
 | Seed 9100662 | `stop --wait-cleanup` stays `retryable`, waiting for shards to pause their replica moves. It is not analysed, and probably comes from [that wait](members-under-a-hold.md). Seen before store replacement changed the seeds' faults. |
 | Volumes | A snapshot of a replica that is in a rebuild can leave its restored group waiting. |
 | volumes-2 | A Java client that outlives a restore of volumes keeps its newer routes. A third of its writes failed until it was recreated. By reading, it may also apply a retry twice. |
-| review-2 | `node add` drops the cluster file's ACL. It comes from the fix of leads-8. |
 | core-2 | A hung sync of the state store stalls a shard while `health` exits 0. By reading, a leader does not hand over for `StateFlusher.isHung`. |
 | core-4, tools-3, tools-11 | Copies starve on a slow network; a recreated cluster got one replica for a shard; replacing a server at the same address fails. |
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |
@@ -25,7 +23,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Copies | By reading: an export request names a bare index, which a diverged follower could match. stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
 | Placement | By reading: the timers for hot shards and unsettled servers restart with each term, and two rules that fit only separately pass a drain's check. |
 | Status | `found_damaged_replicas_total` stays 0 after a store replacement. |
-| Backup | A cut S3 listing is not always retried. A macOS `._` file makes `verify DIR` exit 3. |
 
 An independent review of the changed tests left these to restore:
 
@@ -105,7 +102,7 @@ Since 0.4.0:
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
-- `Ports.findFreeRange` does not reserve its range, so two test suites on one machine can collide. `.ci/run` takes about 25 minutes, against an aim of 15.
+- `.ci/run` takes about 25 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
