@@ -12,7 +12,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | consensus-8, remainder | Beside a second wrong disk, the last second of writes before a store's damage is no floor, and can be lost. |
 | core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. |
-| Seed 9100662 | `stop --wait-cleanup` stays `retryable`, waiting for shards to pause their replica moves. It is not analysed, and probably comes from [that wait](members-under-a-hold.md). Seen before store replacement changed the seeds' faults. |
 | Volumes | A snapshot of a replica that is in a rebuild can leave its restored group waiting. |
 | volumes-2 | A Java client that outlives a restore of volumes keeps its newer routes. A third of its writes failed until it was recreated. By reading, it may also apply a retry twice. |
 | core-2 | A hung sync of the state store stalls a shard while `health` exits 0. By reading, a leader does not hand over for `StateFlusher.isHung`. |

@@ -1,8 +1,9 @@
 /*
- * A hold and one optional replica move: five voters that lead in turn, each with its own, possibly
+ * A hold and one optional change of two members: five voters that lead in turn, each with its own, possibly
  * old, topology. The shard's log appears as its committed membership.
  *
- * The topology's versions are: no change, the move has begun, it is paused, and it is complete.
+ * The topology's versions are: no change, the change has begun, it is paused, it is paused with its
+ * first promotion recorded, and it is complete.
  */
 
 #include "checks.pml"
@@ -15,11 +16,12 @@ bool isProposalDelayed;
 
 mtype = {
   HoldKeepsMembers,
-  PausedMoveIsAcknowledged /* reachability goal */
+  PausedMoveIsAcknowledged, PartialMoveIsAcknowledged /* reachability goals */
 };
 mtype = {
   pause_allows_promotion, /* a pause stops only the learner's fetches */
   unlogged_pause,         /* a leader reports a pause that its successor need not know */
+  unrecorded_promotion,   /* the OK does not wait until the topology has the voters of a paused change */
   move_begins_under_hold, /* a move that was proposed before the stop applies after it */
   cleanup_ignores_members /* the OK does not wait for replica moves */
 };
@@ -27,14 +29,17 @@ mtype = {
 #define STEADY 0
 #define BEGUN 1
 #define PAUSED 2
-#define COMPLETE 3
+#define RECORDED 3
+#define COMPLETE 4
+#define LEARNERS 2
 
 byte topology;
 bool isProposed, isHeld, isStopAnswered;
 byte knownTopologies[VOTERS];
 byte leader;
 byte loggedVersion;
-bool isPromoted, isPauseReported;
+byte promotedCount;
+bool isPauseReported;
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
 #define target knownTopologies[leader]
@@ -48,26 +53,29 @@ inline UpdateTopology(version) {
 }
 
 #define canBeginMove (isProposed && topology == STEADY && (!isHeld || HAS_RACE(move_begins_under_hold)))
-#define isSettled (topology == STEADY || topology == COMPLETE || (topology == PAUSED && isPauseReported))
+#define hasLoggedPause (topology == PAUSED && isPauseReported)
+#define isSettled \
+  (topology == STEADY || topology >= RECORDED || (hasLoggedPause && (promotedCount == 0 || HAS_RACE(unrecorded_promotion))))
 #define canAnswerStop (isHeld && !isStopAnswered && (isSettled || HAS_RACE(cleanup_ignores_members)))
 inline AnswerStop() {
   printf("STEP AnswerStop\n");
   markGoal(PausedMoveIsAcknowledged, topology == PAUSED);
+  markGoal(PartialMoveIsAcknowledged, topology == RECORDED);
   isStopAnswered = true
 }
 
 /* ---- Shard: MembershipDriver, Reporter ---- */
 
 #define canPromoteLearner \
-  (!isPromoted && target >= loggedVersion && (target == BEGUN || (target == PAUSED && HAS_RACE(pause_allows_promotion))))
+  (promotedCount < LEARNERS && target >= loggedVersion && (target == BEGUN || (target == PAUSED && HAS_RACE(pause_allows_promotion))))
 inline PromoteLearner() {
   printf("STEP PromoteLearner leader=%d\n", leader);
   check(HoldKeepsMembers, !isStopAnswered);
   loggedVersion = target;
-  isPromoted = true
+  promotedCount++
 }
 
-#define canReportPause (target == PAUSED && !isPromoted && (loggedVersion == PAUSED || HAS_RACE(unlogged_pause)))
+#define canReportPause (target == PAUSED && promotedCount < LEARNERS && (loggedVersion == PAUSED || HAS_RACE(unlogged_pause)))
 
 /* ---- Drivers ---- */
 
@@ -77,7 +85,8 @@ proctype Coordinator() {
   :: ACTION(canBeginMove, UpdateTopology(BEGUN))
   :: ACTION(!isHeld && (isProposalDelayed || !isProposed || topology != STEADY), printf("STEP Stop\n"); isHeld = true)
   :: ACTION(isHeld && topology == BEGUN, UpdateTopology(PAUSED))
-  :: ACTION(isPromoted && topology != COMPLETE, UpdateTopology(COMPLETE))
+  :: ACTION(hasLoggedPause && promotedCount > 0, UpdateTopology(RECORDED))
+  :: ACTION(promotedCount == LEARNERS && topology != COMPLETE, UpdateTopology(COMPLETE))
   :: ACTION(canAnswerStop, AnswerStop())
   od
 }

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.wire.RaftAppliedState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,8 @@ final class IntactCopies {
     private final HostContext host;
     private final Map<Integer, Offer> offers = new TreeMap<>();
 
+    private RaftAppliedState latestOfferedState = RaftAppliedState.getDefaultInstance();
+
     private record Offer(long incarnation, long timeMs) {}
 
     IntactCopies(RaftGroup group, HostContext host) {
@@ -29,12 +32,24 @@ final class IntactCopies {
         this.host = host;
     }
 
-    void recordOffer(int peer) {
+    void recordOffer(int peer, RaftAppliedState state) {
         offers.put(peer, new Offer(group.getIncarnation(peer), host.getNowMs()));
+        if (state.getIndex() > latestOfferedState.getIndex()) {
+            latestOfferedState = state;
+        }
+    }
+
+    /** A damaged replica that is behind the leader's log cannot advance its own, whose voters may have left the group. */
+    List<Integer> getVoters() {
+        LogPosition offered = new LogPosition(latestOfferedState.getTerm(), latestOfferedState.getIndex());
+        return group.log.getLastPosition().isAtLeast(offered)
+                ? group.getVoters()
+                : latestOfferedState.getMembership().getVotersList();
     }
 
     void clearOffers() {
         offers.clear();
+        latestOfferedState = RaftAppliedState.getDefaultInstance();
     }
 
     boolean needsOffer(int peer) {
@@ -51,7 +66,7 @@ final class IntactCopies {
     /** A damaged replica makes no offer, so this holds for at most one replica of a group at a time. */
     boolean hasCopyOnEveryPeer() {
         List<Integer> peers =
-                group.getVoters().stream().filter(node -> node != host.nodeId).toList();
+                getVoters().stream().filter(node -> node != host.nodeId).toList();
         return peers.size() >= MIN_PEER_COUNT && peers.stream().allMatch(this::hasCopyOn);
     }
 

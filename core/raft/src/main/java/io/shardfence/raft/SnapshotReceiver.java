@@ -252,7 +252,7 @@ final class SnapshotReceiver {
         }
         purpose = choosePurpose();
         List<Integer> nodes = new ArrayList<>(List.of(group.getLeader()));
-        nodes.addAll(group.getMembers());
+        nodes.addAll(purpose == Purpose.PROVE_COPY ? group.intactCopies.getVoters() : group.getMembers());
         nodes.addAll(group.state.contacts);
         // In a larger group two replicas could find two sources, and discard their unusable states together.
         boolean needsLeader = !host.storeDamaged
@@ -343,7 +343,7 @@ final class SnapshotReceiver {
             return;
         }
         if (purpose == Purpose.PROVE_COPY) {
-            group.intactCopies.recordOffer(record.getSource());
+            group.intactCopies.recordOffer(record.getSource(), offer.getState());
             abandonTransfer();
             return;
         }

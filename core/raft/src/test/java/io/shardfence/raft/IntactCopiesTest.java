@@ -75,6 +75,30 @@ class IntactCopiesTest {
         }
     }
 
+    @Test
+    void damagedStoreBehindTheLogNeedsNoOfferFromAFormerVoter() {
+        TestCluster lagging = new TestCluster(1, 4, TestCluster.TINY_OPTIONS);
+        lagging.bootstrapGroup(TestCluster.GROUP, List.of(1, 2, 3));
+        lagging.commitCommands(10);
+        lagging.waitForConvergence(TestCluster.GROUP);
+        lagging.crashNode(2);
+        lagging.setTargetVoters(TestCluster.GROUP, List.of(1, 2, 4));
+        lagging.waitUntil(() -> lagging.getReplica(1).hasTargetMembers());
+        lagging.crashNode(3);
+        while (lagging.getReplica(1).log.getBaseIndex() < 300
+                || lagging.getReplica(4).log.getBaseIndex() < 300) {
+            lagging.commitCommands(50);
+        }
+
+        lagging.restartNode(2);
+        lagging.getNode(2).host.markStoreDamaged();
+        lagging.getReplica(2).requestRebuild();
+        lagging.scheduler.runFor(10_000);
+
+        assertThat(lagging.getReplica(2).getVoters()).containsExactly(1, 2, 3);
+        assertThat(lagging.getReplica(2).intactCopies.hasCopyOnEveryPeer()).isTrue();
+    }
+
     private void damageStore(int node) {
         cluster.getNode(node).host.markStoreDamaged();
         cluster.getReplica(node).requestRebuild();

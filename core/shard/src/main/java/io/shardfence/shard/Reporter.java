@@ -33,7 +33,6 @@ final class Reporter {
     private long nextBroadcastMs = Long.MIN_VALUE;
     private long broadcastByteCount;
     private long targetTopologyVersion = -1;
-    private List<Integer> previousReplicas = List.of();
 
     Reporter(ServerContext server, ShardState state, Replica replica, LongFunction<@Nullable CopySender> senders) {
         this.server = server;
@@ -53,10 +52,9 @@ final class Reporter {
         report.request();
     }
 
-    /** Records the version of the topology from which the replica has its target members, and the members before them. */
-    void setTarget(long topologyVersion, List<Integer> previousMembers) {
+    /** Records the version of the topology from which the replica has its target members. */
+    void setTarget(long topologyVersion) {
         targetTopologyVersion = topologyVersion;
-        previousReplicas = previousMembers;
     }
 
     void countOperation(Operation operation) {
@@ -93,8 +91,8 @@ final class Reporter {
                     .setOperationsPerSecond(hotChunks.getOperationsPerSecond()));
             if (targetTopologyVersion >= 0 && replica.hasTargetMembers()) {
                 builder.setConvergedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
-            } else if (replica.isMembershipPaused() && previousReplicas.containsAll(replica.getVoters())) {
-                builder.setPausedTopologyVersion(targetTopologyVersion);
+            } else if (replica.isMembershipPaused()) {
+                builder.setPausedTopologyVersion(targetTopologyVersion).addAllConvergedVoters(replica.getVoters());
             }
         } else if (state.isInitialized()) {
             coordinators = List.of(state.getFence().getCoordinatorNode());

@@ -323,7 +323,7 @@ final class ShardReplica implements StateMachine {
                 info.getTargetReplicas(0),
                 isChanging ? topologyVersion : 0,
                 info.getChangePaused());
-        reporter.setTarget(topologyVersion, Topologies.getPreviousReplicas(info));
+        reporter.setTarget(topologyVersion);
     }
 
     ShardView getView() {

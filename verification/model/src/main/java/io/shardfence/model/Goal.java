@@ -30,6 +30,7 @@ enum Goal {
     REPLAY_FINDS_ROWS(Bounds.REPLAYED_FILES, "ReplayFindsRows"),
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     PAUSED_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PausedMoveIsAcknowledged"),
+    PARTIAL_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PartialMoveIsAcknowledged"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
     COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
     INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),

@@ -169,6 +169,10 @@ public enum Race implements KnownRace {
             "A write record travels only with the first half of its chunk."),
     PAUSE_ALLOWS_PROMOTION(Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A paused replica move promotes its learner."),
     UNLOGGED_PAUSE(Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A shard reports a pause that is not in its log."),
+    UNRECORDED_PROMOTION(
+            Bounds.HELD_REPLICA_MOVE,
+            "HoldKeepsMembers",
+            "A stop's cleanup ends before the topology has the voters of a paused change."),
     MOVE_BEGINS_UNDER_HOLD(
             Bounds.HELD_REPLICA_MOVE,
             "HoldKeepsMembers",

@@ -15,10 +15,12 @@ import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -95,6 +97,47 @@ class NodeRemovalScenariosTest {
                 "the removal commits",
                 () -> cluster.getTopology().getNodesList().stream()
                         .noneMatch(node -> node.getName().equals(server)));
+    }
+
+    @Test
+    void stopPausesAChangeOfTwoMembersAfterItsFirstPromotion() {
+        Simulation simulation =
+                new Simulation(1, ClusterShape.createStopped(5, 1, 16, 1, 8), RuleSet.PRODUCTION, KEY_COUNT);
+        simulation.startCluster();
+        SimulatedCluster cluster = simulation.getCluster();
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        List<Integer> removed =
+                cluster.getTopology().getShards(0).getReplicasList().subList(1, 3);
+        for (int server : removed) {
+            simulation.requireOutcome(
+                    Commands.createNodeChange(
+                            "remove-" + server,
+                            ChangeNodeCommand.newBuilder()
+                                    .setRemove(cluster.getNode(server).getInfo().getName())),
+                    OUTCOME_STATUS_OK);
+        }
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "both moves begin", () -> cluster.getTopology().getShards(0).getReplicasCount() == 5);
+        int promoted = cluster.getTopology().getShards(0).getReplicas(3);
+        Runnable resumeLearner = NodeFaults.pauseNode(
+                cluster.getNode(cluster.getTopology().getShards(0).getReplicas(4)));
+        simulation.getScheduler().runFor(5_000);
+
+        simulation.requireOutcome(Commands.createStop("stop", "default", true), OUTCOME_STATUS_OK);
+        List<String> expectedMembers = describeMembers(cluster);
+        resumeLearner.run();
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(describeMembers(cluster)).isEqualTo(expectedMembers);
+        assertThat(cluster.getTopology().getShards(0).getReplicasList()).hasSize(4);
+        assertThat(Topologies.getPreviousReplicas(cluster.getTopology().getShards(0)))
+                .contains(promoted);
+        simulation.requireOutcome(Commands.createStart("second-start"), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "both removals commit",
+                () -> cluster.getTopology().getNodesList().stream().noneMatch(node -> removed.contains(node.getId())));
+        simulation.checkHistory();
     }
 
     /** Returns each shard's replicas by the topology, and the new ones among them that its leader counts as voters. */

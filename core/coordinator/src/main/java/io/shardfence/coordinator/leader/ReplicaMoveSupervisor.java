@@ -24,6 +24,9 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
         if (shard.hasPlannedMove() && !isStillPlanned(shard)) {
             return Optional.of(shard.toBuilder().clearPlannedMove().build());
         }
+        if (hasLoggedPause(shard) && hasUnrecordedVoter(shard)) {
+            return Optional.of(recordVoters(shard));
+        }
         Verdict verdict = Topologies.isChangingReplicas(shard) ? judgeChange(shard) : Verdict.CONTINUE;
         // Whether to pause or to cancel is decided once, because a pause itself discards the files in transfer.
         boolean beginsPause = verdict == Verdict.PAUSE && !shard.getChangePaused();
@@ -46,10 +49,32 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
             return true;
         }
         if (shard.getChangePaused()) {
-            return context.reports().getPausedVersion(shard.getId())
-                    >= context.state().membership.getPlacementVersion(shard.getId());
+            return hasLoggedPause(shard) && !hasUnrecordedVoter(shard);
         }
         return !Topologies.listReplacedReplicas(shard).isEmpty() && isRepair(shard);
+    }
+
+    private boolean hasLoggedPause(ShardInfo shard) {
+        return shard.getChangePaused()
+                && context.reports().getPausedVersion(shard.getId())
+                        >= context.state().membership.getPlacementVersion(shard.getId());
+    }
+
+    private boolean hasUnrecordedVoter(ShardInfo shard) {
+        return !Topologies.getPreviousReplicas(shard)
+                .containsAll(context.reports().getConvergedVoters(shard.getId()));
+    }
+
+    /** Completes the part of a paused change that has happened: a change that replaces several members promotes one at a time. */
+    private ShardInfo recordVoters(ShardInfo shard) {
+        return shard.toBuilder()
+                .clearReplicas()
+                .addAllReplicas(Stream.concat(
+                                context.reports().getConvergedVoters(shard.getId()).stream(),
+                                shard.getTargetReplicasList().stream())
+                        .distinct()
+                        .toList())
+                .build();
     }
 
     private ShardInfo cancelChange(ShardInfo shard) {
@@ -84,11 +109,12 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
         List<Integer> replaced = Topologies.listReplacedReplicas(shard);
         if (replaced.isEmpty()
                 || replaced.stream().anyMatch(servers::needsReplacement)
-                || context.listNewMembers(shard).anyMatch(MemberHealth::getVoter)) {
+                || context.listNewMembers(shard).allMatch(MemberHealth::getVoter)) {
             return Verdict.CONTINUE;
         }
         if (replaced.stream().allMatch(context.liveness()::isAlive)
                 && hasUsablePreviousVoters(shard)
+                && context.listNewMembers(shard).noneMatch(MemberHealth::getVoter)
                 && (isRepair(shard) || shard.getTargetReplicasList().stream().anyMatch(servers::needsReplacement))) {
             return Verdict.CANCEL;
         }
@@ -116,9 +142,10 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
 
     /** A new member that is unreachable or recovering may hold any part of its rows. */
     private boolean hasReceivedNothing(ShardInfo shard) {
-        return context.listNewMembers(shard)
-                .allMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_UNSPECIFIED
-                        || (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
-                                && member.getRebuild().getReceivedByteCount() == 0));
+        return context.listNewMembers(shard).noneMatch(MemberHealth::getVoter)
+                && context.listNewMembers(shard)
+                        .allMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_UNSPECIFIED
+                                || (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT
+                                        && member.getRebuild().getReceivedByteCount() == 0));
     }
 }

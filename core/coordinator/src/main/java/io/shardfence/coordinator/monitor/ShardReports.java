@@ -92,7 +92,7 @@ public final class ShardReports {
         return getEntry(shard).pausedVersion;
     }
 
-    /** Returns the replicas that the shard had at {@link #getConvergedVersion}. */
+    /** Returns the voters that the shard had at {@link #getConvergedVersion} or {@link #getPausedVersion}. */
     public List<Integer> getConvergedVoters(int shard) {
         return getEntry(shard).convergedVoters;
     }
