@@ -8,6 +8,7 @@ import io.shardfence.cli.support.CommandIds;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Stop, run a command, confirm that the hold was unbroken, and start again.",
             "The command gets SHARDFENCE_CLUSTER and SHARDFENCE_STOP_ID. The exit code is the command's, unless the"
-                    + " hold was broken or a group's members changed (3), or the outcome of the stop or start is unknown (75)."
+                    + " hold was broken, a group's members changed or a restore ran (3), or the outcome of the stop or start is unknown (75)."
         },
         showEndOfOptionsDelimiterInUsageHelp = true)
 public final class HoldWhileCommand extends ClusterCommand {
@@ -48,18 +49,24 @@ public final class HoldWhileCommand extends ClusterCommand {
                 OwnHold hold = new OwnHold(admin, stopId, stop, releaseCommand, this::printNotice)) {
             hold.placeHold();
             StatusReply statusBefore = readStatus(admin);
+            if (Restores.isUnfinished(statusBefore.getRestore())) {
+                throw new AdminException(Outcomes.createRejected(Restores.UNFINISHED_REASON));
+            }
             int exitCode = runChild(stopId);
-            boolean areMembersUnchanged = checkMembers(statusBefore, readStatus(admin));
+            StatusReply statusAfter = readStatus(admin);
+            boolean areMembersUnchanged = checkMembers(statusBefore, statusAfter);
+            boolean isRestoreUnchanged = checkRestore(statusBefore, statusAfter);
             boolean isUnbroken = releaseHold(hold);
             if (isJson()) {
                 Map<String, Object> result = new LinkedHashMap<>();
                 result.put("id", stopId);
                 result.put("hold_unbroken", isUnbroken);
                 result.put("members_unchanged", areMembersUnchanged);
+                result.put("restore_unchanged", isRestoreUnchanged);
                 result.put("exit_code", exitCode);
                 printResult(result, () -> "");
             }
-            return isUnbroken && areMembersUnchanged ? exitCode : ExitCodes.REFUSED;
+            return isUnbroken && areMembersUnchanged && isRestoreUnchanged ? exitCode : ExitCodes.REFUSED;
         }
     }
 
@@ -91,6 +98,15 @@ public final class HoldWhileCommand extends ClusterCommand {
         }
         printNotice("Discard the command's volume snapshots: nodes or replicas were being added, removed or repaired,"
                 + " so the volumes may not fit together. Repeat the command once `health` exits 0.");
+        return false;
+    }
+
+    /** Returns whether no restore began between {@code before} and {@code after}. */
+    private boolean checkRestore(StatusReply before, StatusReply after) {
+        if (before.getRestore().getVersion() == after.getRestore().getVersion()) {
+            return true;
+        }
+        printNotice("Discard the command's snapshots: a restore began, so they may have only some of its rows.");
         return false;
     }
 

@@ -11,6 +11,8 @@ import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
+import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Restores;
@@ -18,6 +20,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +144,39 @@ class RestoreSafetyTest {
             assertThatThrownBy(() -> Restore.restoreBackup(CLUSTER.getAdmin(), client, overtaken))
                     .hasMessageStartingWith("retryable: ");
         }
+    }
+
+    @Test
+    void holdWhileFailsBesideARestore(@TempDir Path directory) throws Exception {
+        String clusterOption = "--cluster=" + CLUSTER.getLocalCluster().getClusterFilePath();
+        Path marker = directory.resolve("marker");
+        beginRestore(RestoreStage.RESTORE_STAGE_CHECKING);
+        Cli.runCommand("hold-while", clusterOption, "--", "touch", marker.toString())
+                .expectExitCode(3);
+        assertThat(marker).doesNotExist();
+        CLUSTER.runJson(0, "restore", "--abandon");
+
+        CompletableFuture<CliResult> holdWhile = CompletableFuture.supplyAsync(() -> Cli.runCommand(
+                "hold-while",
+                "--json",
+                clusterOption,
+                "--",
+                "sh",
+                "-c",
+                "touch \"$0\"; while [ -e \"$0\" ]; do sleep 0.05; done",
+                marker.toString()));
+        TestCluster.waitUntil("the command runs", () -> Files.exists(marker));
+        runRestore(0, "during-hold-while");
+        Files.delete(marker);
+
+        assertThat(holdWhile
+                        .get()
+                        .expectExitCode(3)
+                        .parseJson()
+                        .get("restore_unchanged")
+                        .asBoolean())
+                .isFalse();
+        assertThat(CLUSTER.getAdmin().getStatus().getHoldsList()).isEmpty();
     }
 
     private static JsonNode runRestore(int expectedExitCode, String id) {
