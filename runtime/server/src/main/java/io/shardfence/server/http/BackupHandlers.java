@@ -95,7 +95,11 @@ final class BackupHandlers {
                             record,
                             AdminHandlers.formatCaller("", request.clientHost()),
                             () -> CompletableFuture.supplyAsync(
-                                    () -> process.runCommand(clusterFile, dataDirectory), executor)));
+                                    () -> process.runCommand(
+                                            clusterFile,
+                                            dataDirectory,
+                                            () -> log.checkOwnMembership().get()),
+                                    executor)));
             tasksById
                     .values()
                     .removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT

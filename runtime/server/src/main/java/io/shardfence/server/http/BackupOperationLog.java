@@ -14,12 +14,14 @@ import io.shardfence.protocol.wire.OutcomeStatus;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Runs each backup operation at most once in the cluster, by recording its id and its response at the coordinators. */
@@ -29,7 +31,10 @@ final class BackupOperationLog {
 
     private final int nodeId;
     private final Executor eventLoop;
+    private final LongSupplier clockMs;
     private final CommandOutbox outbox;
+    /** When this process first learned of each node's removal. Node ids are never reused. */
+    private final Map<Integer, Long> removalTimesMs = new HashMap<>();
     /** No operation starts before this is complete, because the recovery would end a new one with a saved id. */
     private final CompletableFuture<?> recovery;
 
@@ -37,11 +42,13 @@ final class BackupOperationLog {
     BackupOperationLog(
             int nodeId,
             Executor eventLoop,
+            LongSupplier clockMs,
             CommandOutbox outbox,
             List<Command> savedCommands,
             CompletableFuture<?> orphansExited) {
         this.nodeId = nodeId;
         this.eventLoop = eventLoop;
+        this.clockMs = clockMs;
         this.outbox = outbox;
         CompletableFuture<?> previous = orphansExited;
         // A saved response goes first, or its operation would count as interrupted.
@@ -126,7 +133,7 @@ final class BackupOperationLog {
                     return CompletableFuture.completedFuture(Response.createError(
                             OutcomeStatus.OUTCOME_STATUS_RETRYABLE,
                             "the operation runs on the node with id " + runningNode
-                                    + ", or that node is down; send the same request again"));
+                                    + ", or that node is down or has just left; send the same request again"));
                 }
                 // If a response is still on its way, the first one counts.
                 return sendCommand(createEnd(end, createInterruptedResponse()))
@@ -135,16 +142,29 @@ final class BackupOperationLog {
         });
     }
 
-    /** Asks the leader, because a cached topology may predate the addition of {@code runningNode}. */
+    /** Completes with whether this node is still a member. Any thread may call it. */
+    CompletableFuture<Boolean> checkOwnMembership() {
+        return CompletableFuture.completedFuture(nodeId).thenComposeAsync(this::checkMembership, eventLoop);
+    }
+
     private CompletableFuture<Boolean> mayBeRunningOn(int runningNode) {
         if (runningNode == nodeId) {
             return CompletableFuture.completedFuture(false);
         }
+        return checkMembership(runningNode)
+                .thenApply(isMember -> isMember
+                        || clockMs.getAsLong()
+                                        - removalTimesMs.computeIfAbsent(runningNode, unused -> clockMs.getAsLong())
+                                < BackupLease.REMOVAL_DELAY.toMillis());
+    }
+
+    /** Asks the leader, because a cached topology may predate the addition or the removal of {@code checkedNode}. */
+    private CompletableFuture<Boolean> checkMembership(int checkedNode) {
         AdminRequest.Builder query = AdminRequest.newBuilder();
         query.getTopologyBuilder().setLinearizable(true);
         return outbox.sendUntilAnswered(query.build())
                 .thenApply(reply -> !reply.hasTopology()
-                        || reply.getTopology().getNodesList().stream().anyMatch(node -> node.getId() == runningNode));
+                        || reply.getTopology().getNodesList().stream().anyMatch(node -> node.getId() == checkedNode));
     }
 
     /** Completes with {@code response}, unless another one was recorded first. */

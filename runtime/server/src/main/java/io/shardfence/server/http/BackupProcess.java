@@ -18,6 +18,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,8 +61,8 @@ record BackupProcess(List<String> arguments) {
         return new BackupProcess(arguments);
     }
 
-    /** Blocks until the command has exited. */
-    Response runCommand(Path clusterFile, Path dataDirectory) {
+    /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. */
+    Response runCommand(Path clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
@@ -82,6 +83,11 @@ record BackupProcess(List<String> arguments) {
         builder.environment().put("SHARDFENCE_CLUSTER", clusterFile.toString());
         try {
             Process process = builder.start();
+            Thread renewer = new Thread(
+                    () -> BackupLease.renewLease(process.getOutputStream(), membershipCheck), "backup-lease");
+            renewer.setDaemon(true);
+            renewer.start();
+            var unused = process.onExit().thenRun(renewer::interrupt);
             byte[] output = process.getInputStream().readAllBytes();
             return createResponse(process.onExit().join().exitValue(), output);
         } catch (IOException e) {

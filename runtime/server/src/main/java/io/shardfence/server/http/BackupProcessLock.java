@@ -7,12 +7,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.ref.Reference;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +27,24 @@ public final class BackupProcessLock {
 
     private BackupProcessLock() {}
 
-    /** Runs in the child. It holds a shared lock until its exit, and exits when the pipe from its node closes. */
+    /** Runs in the child. It holds a shared lock until its exit, and exits at the end of its {@link BackupLease}. */
     public static void attachToNode(Path dataDirectory) throws IOException {
         FileLock lock = FileChannel.open(dataDirectory.resolve(FILE_NAME), CREATE, READ, WRITE)
                 .lock(0, Long.MAX_VALUE, true);
         // This write throws if the node has ended already, in which case its next process may not have seen the lock.
         new FileOutputStream(FileDescriptor.out).write('\n');
-        Thread watchdog = new Thread(() -> exitAtEndOfInput(lock), "node-watchdog");
-        watchdog.setDaemon(true);
-        watchdog.start();
+        CompletableFuture<Void> leaseEnd = BackupLease.acquireLease(System.in);
+        if (leaseEnd.isDone()) {
+            exitProcess(lock);
+        }
+        Thread exiter = new Thread(
+                () -> {
+                    leaseEnd.join();
+                    exitProcess(lock);
+                },
+                "lease-exit");
+        exiter.setDaemon(true);
+        exiter.start();
     }
 
     /** Runs in the node before it starts any child. Blocks until the children of its earlier processes have exited. */
@@ -53,15 +63,11 @@ public final class BackupProcessLock {
 
     /** Shutdown hooks run as after SIGTERM, so a backup releases its hold. */
     @SuppressWarnings("SystemExitOutsideMain")
-    private static void exitAtEndOfInput(FileLock lock) {
-        try {
-            System.in.transferTo(OutputStream.nullOutputStream());
-        } catch (IOException e) {
-            LOG.warn("cannot read the pipe from the node: {}", e.toString());
-        } finally {
-            System.exit(1);
-            // The garbage collector would close an unreachable channel.
-            Reference.reachabilityFence(lock);
-        }
+    private static void exitProcess(FileLock lock) {
+        CompletableFuture.delayedExecutor(BackupLease.EXIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Runnable::run)
+                .execute(() -> Runtime.getRuntime().halt(1));
+        System.exit(1);
+        // The garbage collector would close an unreachable channel.
+        Reference.reachabilityFence(lock);
     }
 }

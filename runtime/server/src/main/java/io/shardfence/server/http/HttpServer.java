@@ -61,6 +61,7 @@ public final class HttpServer implements Listener {
         BackupOperationLog backupLog = new BackupOperationLog(
                 context.node().id(),
                 context.runtime(),
+                context.runtime().getEnvironment().scheduler()::getNowMs,
                 outbox,
                 savedBackupCommands,
                 CompletableFuture.runAsync(() -> BackupProcessLock.awaitOrphans(dataDirectory), backupExecutor));

@@ -24,6 +24,7 @@ class BackupOperationLogTest {
     private final FakeNode oldNode = new FakeNode(1);
     private final FakeNode newNode = new FakeNode(2);
     private List<Integer> memberIds = List.of(1, 2);
+    private long nowMs;
 
     @Test
     void staleTopologyDoesNotEndTheOperationOfANewNode() {
@@ -41,8 +42,14 @@ class BackupOperationLogTest {
     @Test
     void removedNodeAnswersWithTheRecordedResponse() {
         CompletableFuture<Integer> status = newNode.requestImport();
+        assertThat(newNode.log.checkOwnMembership()).isCompletedWithValue(true);
         memberIds = List.of(1);
 
+        assertThat(newNode.log.checkOwnMembership()).isCompletedWithValue(false);
+        assertThat(oldNode.requestImport()).isCompletedWithValue(503);
+        nowMs += BackupLease.DURATION.plus(BackupLease.EXIT_TIMEOUT).toMillis();
+        assertThat(oldNode.requestImport()).isCompletedWithValue(503);
+        nowMs = BackupLease.REMOVAL_DELAY.toMillis();
         assertThat(oldNode.requestImport()).isCompletedWithValue(409);
         commandResult.complete(SUCCESS);
 
@@ -128,7 +135,8 @@ class BackupOperationLogTest {
         private void restartProcess(CompletableFuture<?> orphansExited) {
             dropsRequests = false;
             dropsReplies = false;
-            log = new BackupOperationLog(id, Runnable::run, this, List.copyOf(savedCommands.values()), orphansExited);
+            log = new BackupOperationLog(
+                    id, Runnable::run, () -> nowMs, this, List.copyOf(savedCommands.values()), orphansExited);
         }
 
         CompletableFuture<Integer> requestImport() {
