@@ -18,8 +18,8 @@ final class ClusterFileEdits {
 
     /** Returns the validated result without saving it. {@code removedName} is empty if no node leaves. */
     static ClusterFile applyChange(ClusterFile file, @Nullable NodeEntry added, String removedName) {
-        ClusterFile result = added == null || findNode(file, added.name()) != null ? file : file.withNode(added);
-        return findNode(result, removedName) == null ? result : result.withLeavingNode(removedName);
+        ClusterFile result = findNode(file, removedName) == null ? file : file.withLeavingNode(removedName);
+        return added == null || findNode(result, added.name()) != null ? result : result.withNode(added);
     }
 
     /** Returns {@code file} without the entries of {@code names}, which need not be listed. */

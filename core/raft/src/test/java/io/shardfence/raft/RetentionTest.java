@@ -105,7 +105,7 @@ class RetentionTest {
     void retainedLogLeavesHalfOfTheSpaceThatRowsCouldUse(long rowGib) {
         long logBytes = 0;
         for (int step = 0; step < 10; step++) {
-            DiskUsage usage = new DiskUsage(100 * GIB, (100 - rowGib) * GIB - logBytes, rowGib * GIB, 0, 5 * GIB);
+            DiskUsage usage = new DiskUsage(100 * GIB, (100 - rowGib) * GIB - logBytes, rowGib * GIB, 0, 5 * GIB, 0);
             logBytes = DiskBudget.compute(RaftLimits.DEFAULT, usage, logBytes).absentMemberBytes();
         }
 

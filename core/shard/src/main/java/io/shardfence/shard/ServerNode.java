@@ -388,6 +388,7 @@ public final class ServerNode implements Endpoint {
                 .setCapacityBytes(usage.capacityBytes())
                 .setFreeBytes(usage.freeBytes())
                 .setReserveBytes(usage.reserveBytes())
+                .setDeviceId(usage.deviceId())
                 .setStoredBytes(usage.liveTableBytes())
                 .addAllReplicaSizes(replicaSizes.collectSizes(getShardViews()))
                 .setRowBytes(getShardViews().stream()

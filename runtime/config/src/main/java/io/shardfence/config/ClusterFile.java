@@ -4,13 +4,14 @@ import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.ClusterSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The YAML file that describes a cluster. Every command loads it, so only {@link #toSpec} may load protobuf classes.
+ * The YAML file that describes a cluster. Every command loads it, so only {@link #toSpec} and the changes of nodes may load protobuf classes.
  *
  * @param credentialsDirectory absolute or relative to {@code path}; null in a cluster without TLS
  * @param leavingNames the members of {@code nodes} that were removed or replaced. They stay listed, because they must
@@ -97,11 +98,17 @@ public record ClusterFile(
         return credentialsDirectory == null ? null : new Credentials(path.resolveSibling(credentialsDirectory));
     }
 
-    /** Returns a copy that also lists {@code node}, whose id the coordinator assigned. */
+    /**
+     * Returns a copy that also lists {@code node}, whose id the coordinator assigned. A leaving node whose address it
+     * takes cannot run any more, and is dropped.
+     */
     public ClusterFile withNode(NodeEntry node) {
         List<NodeEntry> newNodes = new ArrayList<>(nodes);
+        newNodes.removeIf(other -> leavingNames.contains(other.name())
+                && other.host().equals(node.host())
+                && !Collections.disjoint(other.getPorts(), node.getPorts()));
         newNodes.add(node);
-        return withMembers(newNodes, leavingNames, shards);
+        return withNodes(newNodes);
     }
 
     /** Returns a copy in which the listed node {@code name} is marked as leaving. */
@@ -115,23 +122,23 @@ public record ClusterFile(
         return withMembers(nodes, names, shards);
     }
 
-    /** Returns a copy that does not mention the node, not even as an initial replica. */
+    /** Returns a copy that does not mention the node. Other servers take its initial replicas, as far as there are any. */
     public ClusterFile withoutNode(String name) {
         List<NodeEntry> newNodes = new ArrayList<>(nodes);
         newNodes.remove(getNode(name));
-        List<InitialShard> newShards = new ArrayList<>();
-        for (InitialShard shard : shards) {
-            List<String> replicas = new ArrayList<>(shard.replicas());
-            replicas.remove(name);
-            newShards.add(new InitialShard(replicas, shard.weight()));
-        }
-        List<String> newLeavingNames = new ArrayList<>(leavingNames);
-        newLeavingNames.remove(name);
-        return withMembers(newNodes, newLeavingNames, newShards);
+        return withNodes(newNodes);
     }
 
     public ClusterSpec toSpec() {
         return ClusterSpecs.createSpec(this);
+    }
+
+    private ClusterFile withNodes(List<NodeEntry> newNodes) {
+        List<String> newLeavingNames = newNodes.stream()
+                .map(NodeEntry::name)
+                .filter(leavingNames::contains)
+                .toList();
+        return withMembers(newNodes, newLeavingNames, ClusterSpecs.reassignReplicas(this, newNodes));
     }
 
     private ClusterFile withMembers(

@@ -9,6 +9,7 @@ import io.shardfence.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,39 @@ class ClusterFileTest {
         ClusterFile leaving = replaced.withLeavingNode("t").withLeavingNode("t");
         assertThat(ClusterFile.load(leaving.save().path()).leavingNames()).containsExactly("t");
         assertThat(leaving.withoutNode("t").leavingNames()).isEmpty();
+    }
+
+    @Test
+    void droppedServerPassesItsInitialReplicasOn() throws IOException {
+        ClusterFile file = loadClusterFile(TEXT)
+                .withNode(new NodeEntry(9, "t", NodeEntry.Role.SERVER, "h", "h", 1, 2, 3, "", "t"))
+                .withNode(new NodeEntry(10, "u", NodeEntry.Role.SERVER, "i", "i", 1, 2, 3, "", "u"));
+
+        assertThat(file.withoutNode("s").shards())
+                .containsExactly(new InitialShard(List.of("t"), 1), new InitialShard(List.of("u"), 0.25));
+    }
+
+    @Test
+    void nodeMayTakeTheAddressOfALeavingNodeOnly() throws IOException {
+        ClusterFile file = loadClusterFile(TEXT);
+        NodeEntry successor = new NodeEntry(
+                9,
+                "t",
+                NodeEntry.Role.SERVER,
+                "db-1.example",
+                "0.0.0.0",
+                20,
+                21,
+                22,
+                "",
+                file.getNode("s").dataDirectory());
+
+        ClusterFile replaced = ClusterFile.load(
+                file.withLeavingNode("s").withNode(successor).save().path());
+
+        assertThat(replaced.nodes()).extracting(NodeEntry::name).containsExactly("c", "t");
+        assertThat(replaced.shards()).allMatch(shard -> shard.replicas().equals(List.of("t")));
+        assertThatThrownBy(() -> file.withNode(successor)).hasMessageContaining("is already used by s");
     }
 
     @Test

@@ -53,7 +53,12 @@ final class SpaceLedger {
     DiskUsage getUsage() {
         long freeBytes = Math.max(0, capacityBytes - getUsedByteCount());
         return new DiskUsage(
-                capacityBytes, freeBytes, stateByteCount + getGarbageByteCount(), 0, capacityBytes / RESERVE_DIVISOR);
+                capacityBytes,
+                freeBytes,
+                stateByteCount + getGarbageByteCount(),
+                0,
+                capacityBytes / RESERVE_DIVISOR,
+                0);
     }
 
     boolean isFull() {

@@ -10,12 +10,34 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.NodeRole;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Decides from the latest reports whether a job fits on the disks. The leader logs the answer with the command. */
 record CapacityCheck(LeaderContext context, ShardLoads loads) {
+    /** What one server, or the servers of one file system together, can still take. */
+    private static final class Room {
+        final List<Integer> servers;
+        long byteCount;
+
+        Room(List<Integer> servers, long byteCount) {
+            this.servers = servers;
+            this.byteCount = byteCount;
+        }
+
+        long countReplicas(List<Integer> replicas) {
+            return replicas.stream().filter(servers::contains).count();
+        }
+    }
+
     Optional<String> findRefusal(Command command) {
         return context.state().commands.isRecorded(command)
                 ? Optional.empty()
@@ -66,17 +88,34 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
     /** The donors keep their rows until the commit, so a server needs room for all that it receives. */
     private Optional<String> checkReshard(JobPlan plan) {
         DiskSpace space = loads.createDiskSpace();
-        for (Int2LongMap.Entry needed : estimateReceivedBytes(plan).int2LongEntrySet()) {
-            long roomBytes = space.getServerRoom(needed.getIntKey(), DiskSpace.HARD_LIMIT);
-            if (needed.getLongValue() > roomBytes) {
-                return Optional.of(
-                        "the job does not fit: server " + context.liveness().getNodeName(needed.getIntKey())
-                                + " would receive about " + formatBytes(needed.getLongValue())
-                                + " before any donor deletes a row, and has room for "
-                                + formatBytes(roomBytes));
+        Int2LongMap bytesByServer = estimateReceivedBytes(plan);
+        for (Room room : listRooms(space)) {
+            long neededBytes = room.servers.stream()
+                    .mapToLong(server -> bytesByServer.get(server.intValue()))
+                    .sum();
+            if (neededBytes > room.byteCount) {
+                return Optional.of("the job does not fit: " + describeServers(room.servers)
+                        + " would receive about " + formatBytes(neededBytes)
+                        + " before any donor deletes a row, and has room for " + formatBytes(room.byteCount));
             }
         }
         return Optional.empty();
+    }
+
+    private List<Room> listRooms(DiskSpace space) {
+        return Stream.concat(
+                        context.state().getTopology().getNodesList().stream()
+                                .map(node -> new Room(
+                                        List.of(node.getId()),
+                                        space.getServerRoom(node.getId(), DiskSpace.HARD_LIMIT))),
+                        space.listSharedDisks().stream()
+                                .map(servers -> new Room(servers, space.getSharedRoom(servers, DiskSpace.HARD_LIMIT))))
+                .toList();
+    }
+
+    private String describeServers(List<Integer> servers) {
+        String name = "server " + context.liveness().getNodeName(servers.get(0));
+        return servers.size() == 1 ? name : "the disk that " + name + " shares with " + (servers.size() - 1) + " more";
     }
 
     private Int2LongMap estimateReceivedBytes(JobPlan plan) {
@@ -91,7 +130,10 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
         return bytesByServer;
     }
 
-    /** The whole shard must fit, and so must its part under each rule. */
+    /**
+     * The whole shard must fit. Each set of shards that a rule allows, and the union of those sets, must hold the
+     * shard's chunks under all rules that allow no other shard.
+     */
     private Optional<String> checkDrain(int shard) {
         ClusterState state = context.state();
         DiskSpace space = loads.createDiskSpace();
@@ -101,24 +143,47 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
                 context.reports().getReport(shard).getByteCount(),
                 state.membership.getActiveShards(),
                 "");
+        Map<Set<Integer>, List<PlacementRules.Rule>> rulesByRecipients = new LinkedHashMap<>();
+        Set<Integer> allRecipients = new TreeSet<>();
         for (PlacementRules.Rule rule : state.placementRules.getRules()) {
-            int chunkCount = state.map.getChunkCount(shard, rule.start(), rule.end());
-            if (refusal.isEmpty() && chunkCount > 0) {
+            if (state.map.getChunkCount(shard, rule.start(), rule.end()) > 0) {
+                Set<Integer> recipients = new TreeSet<>(DrainDriver.getAllowedRecipients(state, rule.start(), shard));
+                rulesByRecipients
+                        .computeIfAbsent(recipients, unused -> new ArrayList<>())
+                        .add(rule);
+                allRecipients.addAll(recipients);
+            }
+        }
+        rulesByRecipients.putIfAbsent(allRecipients, List.of());
+        for (Set<Integer> recipients : rulesByRecipients.keySet()) {
+            List<PlacementRules.Rule> rules = rulesByRecipients.entrySet().stream()
+                    .filter(entry -> recipients.containsAll(entry.getKey()))
+                    .flatMap(entry -> entry.getValue().stream())
+                    .toList();
+            if (refusal.isEmpty() && !rules.isEmpty()) {
+                int chunkCount = rules.stream()
+                        .mapToInt(rule -> state.map.getChunkCount(shard, rule.start(), rule.end()))
+                        .sum();
                 refusal = checkDrainedPart(
                         space,
                         shard,
                         context.estimateByteCount(shard, chunkCount),
-                        DrainDriver.getAllowedRecipients(state, rule.start(), shard),
-                        " under rule " + rule.id());
+                        recipients,
+                        " under rule " + rules.get(0).id()
+                                + (rules.size() == 1 ? "" : " and " + (rules.size() - 1) + " more"));
             }
         }
         return refusal;
     }
 
-    /** Fills one recipient after another. A server of the drained shard frees as much as it receives. */
+    /** Fills one recipient after another. Each replica of the drained shard frees as much as a recipient's receives. */
     private Optional<String> checkDrainedPart(
-            DiskSpace space, int shard, long rowBytes, List<Integer> recipients, String qualifier) {
-        Int2LongLinkedOpenHashMap receivedBytes = new Int2LongLinkedOpenHashMap();
+            DiskSpace space, int shard, long rowBytes, Collection<Integer> recipients, String qualifier) {
+        Map<Integer, List<Room>> roomsByServer = new LinkedHashMap<>();
+        listRooms(space)
+                .forEach(room -> room.servers.forEach(server -> roomsByServer
+                        .computeIfAbsent(server, unused -> new ArrayList<>())
+                        .add(room)));
         long totalBytes = space.getRatios().toStoredBytes(shard, rowBytes);
         long remainingBytes = totalBytes;
         for (int recipient : recipients) {
@@ -126,17 +191,18 @@ record CapacityCheck(LeaderContext context, ShardLoads loads) {
                     || space.getShardRoom(recipient, DiskSpace.HARD_LIMIT) < context.estimateByteCount(shard, 1)) {
                 continue;
             }
-            long byteCount = remainingBytes;
-            List<Integer> gainingServers = getReplicas(recipient).stream()
-                    .filter(server -> !getReplicas(shard).contains(server))
-                    .toList();
-            for (int server : gainingServers) {
-                byteCount = Math.min(
-                        byteCount, space.getServerRoom(server, DiskSpace.HARD_LIMIT) - receivedBytes.get(server));
+            Map<Room, Long> addedReplicaCounts = new LinkedHashMap<>();
+            for (int server : getReplicas(recipient)) {
+                for (Room room : roomsByServer.getOrDefault(server, List.of())) {
+                    addedReplicaCounts.put(
+                            room, room.countReplicas(getReplicas(recipient)) - room.countReplicas(getReplicas(shard)));
+                }
             }
-            for (int server : gainingServers) {
-                receivedBytes.addTo(server, byteCount);
-            }
+            addedReplicaCounts.values().removeIf(count -> count <= 0);
+            long byteCount = addedReplicaCounts.entrySet().stream()
+                    .mapToLong(added -> added.getKey().byteCount / added.getValue())
+                    .reduce(remainingBytes, Math::min);
+            addedReplicaCounts.forEach((room, count) -> room.byteCount -= count * byteCount);
             remainingBytes -= byteCount;
         }
         return remainingBytes == 0

@@ -2,7 +2,6 @@ package io.shardfence.coordinator.leader;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.CommandActions;
-import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.env.DeferredTask;
@@ -72,15 +71,6 @@ final class CommandHandler {
             releaseRoom.run();
         }
         return isProposed;
-    }
-
-    void recordStepDown(String id, String caller) {
-        Command.Builder command = Command.newBuilder().setId(id).setCaller(caller);
-        command.getStepDownBuilder()
-                .setLeader(Membership.getNodeName(
-                        context.state().getTopology(), context.env().nodeId()))
-                .setTerm(context.term());
-        proposer.proposeNow(createAction(command.build()), result -> {});
     }
 
     void onDrainEnded() {

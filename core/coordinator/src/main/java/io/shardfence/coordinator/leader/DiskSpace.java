@@ -3,11 +3,14 @@ package io.shardfence.coordinator.leader;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.wire.DiskReport;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
@@ -37,6 +40,9 @@ final class DiskSpace {
     private final Int2ObjectLinkedOpenHashMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
     private final long[] rowBytesByShard;
     private final Set<Integer> lostServers;
+
+    /** Directories with different quotas have one device, but not one capacity. */
+    private record FileSystemId(String host, long deviceId, long capacityBytes) {}
 
     private static final class Server {
         final List<ShardInfo> shards = new ArrayList<>();
@@ -121,6 +127,38 @@ final class DiskSpace {
                         (long) (limit * (double) getUsableBytes(entry.report))
                                 - entry.report.getStoredBytes()
                                 - entry.pendingBytes);
+    }
+
+    /** Returns each set of two or more servers that share a file system. */
+    List<List<Integer>> listSharedDisks() {
+        Map<FileSystemId, List<Integer>> serversByFileSystem = new LinkedHashMap<>();
+        for (NodeInfo node : topology.getNodesList()) {
+            DiskReport report = getServer(node.getId()).report;
+            if (report.getDeviceId() != 0 && !lostServers.contains(node.getId())) {
+                serversByFileSystem
+                        .computeIfAbsent(
+                                new FileSystemId(node.getHost(), report.getDeviceId(), report.getCapacityBytes()),
+                                id -> new ArrayList<>())
+                        .add(node.getId());
+            }
+        }
+        return serversByFileSystem.values().stream()
+                .filter(sharing -> sharing.size() > 1)
+                .toList();
+    }
+
+    /** Returns what {@code sharingServers} can take together before their one file system is filled to {@code limit}. */
+    long getSharedRoom(List<Integer> sharingServers, double limit) {
+        long storedBytes = 0;
+        long pendingBytes = 0;
+        long spareBytes = Long.MAX_VALUE;
+        for (int server : sharingServers) {
+            Server entry = getServer(server);
+            storedBytes += entry.report.getStoredBytes();
+            pendingBytes += entry.pendingBytes;
+            spareBytes = Math.min(spareBytes, entry.report.getFreeBytes() - entry.report.getReserveBytes());
+        }
+        return Math.max(0, (long) (limit * (double) (storedBytes + spareBytes)) - storedBytes - pendingBytes);
     }
 
     /** Lowers {@code limit} to the fullness at which {@code server} accepts no more table files. That matters on small disks. */

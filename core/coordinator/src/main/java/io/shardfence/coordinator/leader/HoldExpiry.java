@@ -2,12 +2,26 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.HoldAge;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Releases a hold after its {@code release_after_ms} with an ordinary start, which its owner and the audit log see. */
+/**
+ * Releases a hold after its {@code release_after_ms} with an ordinary start, which its owner and the audit log see.
+ * The cluster time can jump forward, so the age is measured on the monotonic clock, and logged for later leaders.
+ */
 final class HoldExpiry {
+    private static final long LOG_INTERVAL_MS = 500;
+
     private final LeaderContext context;
     private final Proposer proposer;
+    /** By stop id, the latest monotonic time at which the hold can have been placed. */
+    private final Map<String, Long> startTimesMs = new LinkedHashMap<>();
+
     private boolean proposing;
 
     HoldExpiry(LeaderContext context, Proposer proposer) {
@@ -16,18 +30,43 @@ final class HoldExpiry {
     }
 
     void onTick() {
+        startTimesMs.keySet().removeIf(stopId -> !context.state().holds.hasHold(stopId));
+        long nowMs = context.getNowMs();
+        List<HoldAge> unloggedAges = new ArrayList<>();
         for (Hold hold : context.state().getHolds()) {
-            if (!proposing
-                    && hold.hasReleaseAfterMs()
-                    && (context.getNowUs() - hold.getSinceUs()) / 1000 >= hold.getReleaseAfterMs()) {
-                Command.Builder start = Command.newBuilder()
-                        .setId("expiry-"
-                                + Long.toHexString(context.env().random().nextLong()))
-                        .setCaller("the coordinator, after release_after_ms");
-                start.getStartBuilder().setStopId(hold.getStopId());
-                proposing =
-                        proposer.proposeNow(CommandActions.createAction(start.build()), result -> proposing = false);
+            if (!hold.hasReleaseAfterMs()) {
+                continue;
             }
+            long loggedAgeMs = context.state().holds.getLoggedAgeMs(hold.getStopId());
+            long ageMs = nowMs - startTimesMs.computeIfAbsent(hold.getStopId(), stopId -> nowMs - loggedAgeMs);
+            if (ageMs >= hold.getReleaseAfterMs()) {
+                proposeIfIdle(createRelease(hold));
+            } else if (ageMs - loggedAgeMs >= LOG_INTERVAL_MS) {
+                unloggedAges.add(HoldAge.newBuilder()
+                        .setStopId(hold.getStopId())
+                        .setAgeMs(ageMs)
+                        .build());
+            }
+        }
+        if (!unloggedAges.isEmpty()) {
+            proposeIfIdle(CoordinatorAction.newBuilder()
+                    .setRecordTime(true)
+                    .addAllHoldAges(unloggedAges)
+                    .build());
+        }
+    }
+
+    private CoordinatorAction createRelease(Hold hold) {
+        Command.Builder start = Command.newBuilder()
+                .setId("expiry-" + Long.toHexString(context.env().random().nextLong()))
+                .setCaller("the coordinator, after release_after_ms");
+        start.getStartBuilder().setStopId(hold.getStopId());
+        return CommandActions.createAction(start.build());
+    }
+
+    private void proposeIfIdle(CoordinatorAction action) {
+        if (!proposing) {
+            proposing = proposer.proposeNow(action, result -> proposing = false);
         }
     }
 }

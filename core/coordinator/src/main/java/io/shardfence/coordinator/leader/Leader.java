@@ -8,6 +8,7 @@ import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BeginTerm;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
@@ -135,16 +136,32 @@ public final class Leader implements StateListener {
 
     /** Takes a valid command or query. Returns false if it must be offered again later. */
     public boolean submitCall(AdminCall call) {
-        if (call.getRequest().hasCommand()) {
+        AdminRequest request = call.getRequest();
+        if (dependsOnReports(request) && context.awaitsFirstReports()) {
+            return false;
+        }
+        if (request.hasCommand()) {
             return stopGrace.submitCall(call);
         }
-        AdminRequest request = call.getRequest();
         if (Queries.isCheck(request)) {
             return health.prober()
                     .submitCheck(probed -> answerQuery(call, () -> () -> health.answerCheck(request, probed)));
         }
         answerQuery(call, () -> queries.createTask(request));
         return true;
+    }
+
+    /** Returns whether the reply to {@code request} describes the servers' health, or is decided by it or by their disks. */
+    private static boolean dependsOnReports(AdminRequest request) {
+        Command command = request.getCommand();
+        return (request.hasStatus() && !request.getStatus().getBrief())
+                || request.hasShards()
+                || request.hasPlan()
+                || request.hasNodePlan()
+                || command.hasReshard()
+                || command.hasDrain()
+                || command.hasAddShards()
+                || !command.getChangeNode().getRemove().isEmpty();
     }
 
     private void answerQuery(AdminCall call, Supplier<QueryTask> task) {
@@ -158,11 +175,6 @@ public final class Leader implements StateListener {
                                 answer.run();
                             }
                         }));
-    }
-
-    /** Logs a step-down for the audit. The handover waits until the successor has the entry. */
-    public void recordStepDown(String id, String caller) {
-        commands.recordStepDown(id, caller);
     }
 
     /** Forgets a call that has timed out, and returns a retryable outcome with its blockers if it has any. */

@@ -10,6 +10,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.Replica;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -70,6 +71,15 @@ public record LeaderContext(
                 && reports.getLeaderNode(shard) != 0
                 && reports.hasChunkSizes(shard)
                 && !laggingShards.contains(shard);
+    }
+
+    /** Returns whether this process has just started, and some node or shard has yet to report to it. */
+    boolean awaitsFirstReports() {
+        Topology topology = state.getTopology();
+        return liveness.isStarting()
+                && (topology.getNodesList().stream().anyMatch(node -> !liveness.isAlive(node.getId()))
+                        || topology.getShardsList().stream()
+                                .anyMatch(shard -> reports.getLeaderNode(shard.getId()) == 0));
     }
 
     /** Estimates the size of {@code chunkCount} of the shard's chunks from their mean size. */

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.FailureDomain;
 import io.shardfence.coordinator.state.PlacementRules;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ShardStatus;
 import java.time.Instant;
@@ -67,7 +68,11 @@ record PlacementWarnings(LeaderContext context) {
         List<String> examples = context.state().getTopology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_RETIRED)
                 .flatMap(shard -> kind
-                        .findCritical(context.state().membership::getNode, shard.getTargetReplicasList())
+                        .findCritical(
+                                context.state().membership::getNode,
+                                shard.getChangePaused()
+                                        ? Topologies.getPreviousReplicas(shard)
+                                        : shard.getTargetReplicasList())
                         .map(domain -> "shard " + shard.getId() + " has no quorum without " + domain)
                         .stream())
                 .toList();

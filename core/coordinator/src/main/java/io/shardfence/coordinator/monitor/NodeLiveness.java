@@ -23,6 +23,7 @@ public final class NodeLiveness {
     private static final long MAX_HEARTBEAT_AGE_MS = 2_000;
 
     private final Scheduler scheduler;
+    private final long startMs;
     private final Int2ObjectLinkedOpenHashMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
 
     private final Int2ObjectLinkedOpenHashMap<ReceivedHealth> healthByGroup = new Int2ObjectLinkedOpenHashMap<>();
@@ -49,6 +50,7 @@ public final class NodeLiveness {
 
     public NodeLiveness(Scheduler scheduler) {
         this.scheduler = scheduler;
+        startMs = scheduler.getNowMs();
     }
 
     public void setNodes(List<NodeInfo> nodes) {
@@ -103,6 +105,11 @@ public final class NodeLiveness {
                         .setSilentMs(entry.silentMs)
                         .build())
                 .toList();
+    }
+
+    /** Returns whether this process has run too briefly to take the lack of a heartbeat or report for a failure. */
+    public boolean isStarting() {
+        return !isExpired(startMs);
     }
 
     public boolean isAlive(int node) {

@@ -62,10 +62,12 @@ public final class RequestRouter {
 
     private final class PendingCall implements AdminCall {
         final Origin origin;
-        final AdminRequest request;
+        final RequestClass requestClass;
         final long forwardId = nextForwardId++;
         final long deadlineMs;
         final Scheduler.Cancellable timer;
+        /** After a handover, the command that records the step-down replaces it. */
+        AdminRequest request;
         /** The local leader that has taken the call. */
         @Nullable
         Leader handler;
@@ -73,12 +75,18 @@ public final class RequestRouter {
         int forwardedNode;
         long forwardedTerm;
         long forwardedMs;
-        /** The first leader that a step-down was sent to. */
+        /** The leader that a step-down was last sent to, and its term. */
         int previousLeader;
+
+        long previousTerm;
+        /** The reply to a step-down that has happened. It waits for the audit record, but does not depend on it. */
+        @Nullable
+        StepDownReply handover;
 
         PendingCall(Origin origin, AdminRequest request) {
             this.origin = origin;
             this.request = request;
+            requestClass = RequestClass.classifyRequest(request);
             int timeoutMs =
                     request.getTimeoutMs() == 0 ? MAX_TIMEOUT_MS : Math.min(request.getTimeoutMs(), MAX_TIMEOUT_MS);
             int waitMs = timeoutMs - Math.min(MAX_REPLY_MARGIN_MS, timeoutMs / REPLY_MARGIN_DIVISOR);
@@ -119,7 +127,10 @@ public final class RequestRouter {
         public void reply(AdminReply.Builder reply) {
             if (!isAnswered()) {
                 removeCall(this);
-                sendReply(origin, Queries.isLarge(request) ? Lane.BULK : Lane.CONTROL, reply);
+                sendReply(
+                        origin,
+                        Queries.isLarge(request) ? Lane.BULK : Lane.CONTROL,
+                        handover == null ? reply : AdminReply.newBuilder().setStepDown(handover));
             }
         }
     }
@@ -149,7 +160,7 @@ public final class RequestRouter {
         } else {
             PendingCall call = new PendingCall(origin, request);
             calls.put(origin, call);
-            pendingCounts.merge(RequestClass.classifyRequest(request), 1, Integer::sum);
+            pendingCounts.merge(call.requestClass, 1, Integer::sum);
             callsByForwardId.put(call.forwardId, call);
             dispatchCall(call);
         }
@@ -203,34 +214,46 @@ public final class RequestRouter {
         if (leaderNode == 0 || call.isAnswered()) {
             return;
         }
-        if (call.previousLeader != 0 && call.previousLeader != leaderNode) {
-            call.reply(AdminReply.newBuilder()
-                    .setStepDown(StepDownReply.newBuilder()
-                            .setPreviousLeader(Membership.getNodeName(topology.get(), call.previousLeader))
-                            .setLeader(Membership.getNodeName(topology.get(), leaderNode))
-                            .setTerm(replica.getTerm())));
-        } else if (leaderNode != env.nodeId()) {
+        if (call.request.hasStepDown()) {
+            followStepDown(call, leaderNode, replica.getTerm());
+        }
+        if (leaderNode != env.nodeId()) {
             forwardCall(call, leaderNode, replica.getTerm());
         } else if (leader != null && call.handler != leader && !replica.isTransferring()) {
             if (call.request.hasStepDown()) {
-                stepDown(call, leader, replica);
+                stepDown(call, replica);
             } else if (leader.submitCall(call)) {
                 call.handler = leader;
             }
         }
     }
 
-    private void stepDown(PendingCall call, Leader leader, Replica replica) {
+    /** The id of the record depends only on the term and the caller, so all attempts of one call share a record. */
+    private void followStepDown(PendingCall call, int leaderNode, long term) {
+        if (call.previousLeader == 0 || call.previousLeader == leaderNode) {
+            call.previousLeader = leaderNode;
+            call.previousTerm = term;
+            return;
+        }
+        String previousName = Membership.getNodeName(topology.get(), call.previousLeader);
+        call.handover = StepDownReply.newBuilder()
+                .setPreviousLeader(previousName)
+                .setLeader(Membership.getNodeName(topology.get(), leaderNode))
+                .setTerm(term)
+                .build();
+        String caller = call.request.getStepDown().getCaller();
+        Command.Builder command = Command.newBuilder()
+                .setId("step-down-" + call.previousTerm + "-" + Integer.toHexString(caller.hashCode()))
+                .setCaller(caller);
+        command.getStepDownBuilder().setLeader(previousName).setTerm(call.previousTerm);
+        call.request = AdminRequest.newBuilder().setCommand(command).build();
+    }
+
+    private void stepDown(PendingCall call, Replica replica) {
         if (Membership.getMembers(topology.get(), NodeRole.NODE_ROLE_COORDINATOR)
                 .equals(List.of(env.nodeId()))) {
             call.reply(createRefusal(call.request, Outcomes.createRejected("there is no other coordinator")));
             return;
-        }
-        if (call.previousLeader != env.nodeId()) {
-            call.previousLeader = env.nodeId();
-            leader.recordStepDown(
-                    "step-down-" + Long.toHexString(call.forwardId),
-                    call.request.getStepDown().getCaller());
         }
         replica.stepDown();
     }
@@ -253,7 +276,6 @@ public final class RequestRouter {
         call.forwardedNode = leaderNode;
         call.forwardedTerm = term;
         call.forwardedMs = nowMs;
-        call.previousLeader = call.request.hasStepDown() ? leaderNode : 0;
         AdminRequest.Builder request = call.request.toBuilder()
                 .setRequestId(call.forwardId)
                 .setForwarded(true)
@@ -286,7 +308,7 @@ public final class RequestRouter {
 
     private void removeCall(PendingCall call) {
         calls.remove(call.origin);
-        pendingCounts.merge(RequestClass.classifyRequest(call.request), -1, Integer::sum);
+        pendingCounts.merge(call.requestClass, -1, Integer::sum);
         callsByForwardId.remove(call.forwardId);
         call.timer.cancel();
         if (call.handler != null) {

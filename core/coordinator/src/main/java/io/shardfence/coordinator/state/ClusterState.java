@@ -233,7 +233,7 @@ public final class ClusterState implements CoordinatorView {
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
             case REDEEM_TOKEN -> ActionResult.of(TokenRedemptions.redeemToken(context.store, action.getRedeemToken()));
             case SPLIT -> ActionResult.of(splits.splitChunks(action.getSplit()));
-            case RECORD_TIME -> ActionResult.of(true);
+            case RECORD_TIME -> ActionResult.of(holds.recordAges(action.getHoldAgesList()));
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));
             case STOP -> commands.executeCommand(action.getStop(), action);

@@ -67,7 +67,8 @@ public final class CommandActions {
         switch (command.getKindCase()) {
             case STOP -> action.setStop(normalized);
             case START -> action.setStart(normalized);
-            case RESHARD, DRAIN -> action.setBeginJob(normalized).setRejectsAbsentTarget(true);
+            case RESHARD, DRAIN ->
+                action.setBeginJob(normalized).setRejectsAbsentTarget(true).setReservesRules(true);
             case ABORT -> action.setAbort(normalized);
             default -> action.setConfigure(normalized);
         }

@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.DrainRecord;
 import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.HoldAge;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.StartCommand;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -29,6 +30,7 @@ public final class HoldActions {
     private final ClusterState state;
     private final StateContext context;
     private final Map<String, Hold> holdsByStopId = new LinkedHashMap<>();
+    private final Map<String, HoldAge> agesByStopId = new LinkedHashMap<>();
     private final Map<String, Drain> drainsByCommandId = new LinkedHashMap<>();
 
     /** No move in its scope can commit once a drain has begun, so {@code awaitedMoveIds} only shrinks. */
@@ -38,6 +40,7 @@ public final class HoldActions {
         this.state = state;
         this.context = context;
         checkpoint.getHoldsList().forEach(hold -> holdsByStopId.put(hold.getStopId(), hold));
+        checkpoint.getHoldAgesList().forEach(age -> agesByStopId.put(age.getStopId(), age));
         for (DrainRecord record : checkpoint.getDrainsList()) {
             LongSet awaited = new LongLinkedOpenHashSet(record.getAwaitedMoveIdsList());
             drainsByCommandId.put(
@@ -46,7 +49,7 @@ public final class HoldActions {
     }
 
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
-        checkpoint.addAllHolds(holdsByStopId.values());
+        checkpoint.addAllHolds(holdsByStopId.values()).addAllHoldAges(agesByStopId.values());
         for (Drain drain : drainsByCommandId.values()) {
             checkpoint.addDrains(DrainRecord.newBuilder()
                     .setCommandId(drain.commandId())
@@ -92,6 +95,15 @@ public final class HoldActions {
 
     public boolean hasHold(String stopId) {
         return holdsByStopId.containsKey(stopId);
+    }
+
+    public long getLoggedAgeMs(String stopId) {
+        return agesByStopId.getOrDefault(stopId, HoldAge.getDefaultInstance()).getAgeMs();
+    }
+
+    boolean recordAges(List<HoldAge> ages) {
+        ages.stream().filter(age -> hasHold(age.getStopId())).forEach(age -> agesByStopId.put(age.getStopId(), age));
+        return true;
     }
 
     int getDrainCount() {
@@ -143,6 +155,7 @@ public final class HoldActions {
         }
         for (String stopId : released) {
             holdsByStopId.remove(stopId);
+            agesByStopId.remove(stopId);
             if (drainsByCommandId.remove(stopId) != null) {
                 context.tracer.hitProbe(CoordinatorProbe.START_REJECTS_DRAINING_STOP);
                 state.commands.endDrain(

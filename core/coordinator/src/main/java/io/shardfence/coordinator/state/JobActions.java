@@ -40,7 +40,7 @@ final class JobActions {
     }
 
     Outcome beginJob(Command command, CoordinatorAction action) {
-        JobPlan plan = new JobPlanner(state).planJob(command);
+        JobPlan plan = new JobPlanner(state, action.getReservesRules()).planJob(command);
         String capacityRefusal = action.getCapacityRefusal();
         boolean isInvalid =
                 plan.refusal() != null && plan.refusal().getStatus() == OutcomeStatus.OUTCOME_STATUS_INVALID;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Checks whether a job may begin, and divides a reshard into copies. It changes nothing, so dry runs use it too. */
 public final class JobPlanner {
@@ -23,9 +24,16 @@ public final class JobPlanner {
     private static final int MAX_RANGE_COUNT = 2_000_000;
 
     private final ClusterState state;
+    private final boolean reservesRules;
 
     public JobPlanner(ClusterState state) {
+        this(state, true);
+    }
+
+    /** See {@code CoordinatorAction.reserves_rules}. */
+    JobPlanner(ClusterState state, boolean reservesRules) {
         this.state = state;
+        this.reservesRules = reservesRules;
     }
 
     /** Returns the initial throttle of the reshard or drain {@code command}, or 0 for none. */
@@ -104,11 +112,24 @@ public final class JobPlanner {
         if (overlapping != null) {
             return rejectPlan("range " + range + " overlaps job " + overlapping.getId());
         }
-        if (state.placementRules.getRules().size() >= MAX_RULE_COUNT) {
-            return rejectPlan(
-                    "there are already " + MAX_RULE_COUNT + " placement rules, which is the limit; remove one first");
+        int ruleCount = state.placementRules.getRules().size();
+        if (ruleCount + (reservesRules ? countAddedRules(chunks) : 1) > MAX_RULE_COUNT) {
+            return rejectPlan("there are already " + ruleCount
+                    + " placement rules, and this and the active reshards could exceed the limit of " + MAX_RULE_COUNT
+                    + "; remove one first");
         }
         return divideRange(chunks, targets);
+    }
+
+    /** Returns an upper bound on the rules that the active reshards and one of {@code chunks} add. */
+    private int countAddedRules(ChunkRange chunks) {
+        return Stream.concat(
+                        Stream.of(chunks),
+                        state.jobs.getActive().stream()
+                                .filter(job -> job.job.getKind().equals(ActiveJob.RESHARD))
+                                .map(ActiveJob::getChunks))
+                .mapToInt(range -> state.placementRules.splitsRule(range) ? 2 : 1)
+                .sum();
     }
 
     /** Gives each target one contiguous slice, and the slices equal sizes. */

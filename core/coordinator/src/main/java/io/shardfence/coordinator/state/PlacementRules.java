@@ -74,6 +74,12 @@ public final class PlacementRules {
                 .toList();
     }
 
+    /** Returns whether a rule extends beyond both ends of {@code chunks}. */
+    boolean splitsRule(ChunkRange chunks) {
+        Rule rule = findRule(chunks.getStart());
+        return rule != null && rule.start() < chunks.getStart() && rule.end() > chunks.getEnd();
+    }
+
     /** Older rules keep only their parts outside {@code chunks}. */
     void addRule(String id, ChunkRange chunks, List<Integer> shards) {
         for (Rule older : removeAll()) {

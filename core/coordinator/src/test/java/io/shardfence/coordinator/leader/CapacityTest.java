@@ -208,6 +208,47 @@ class CapacityTest {
         return IntStream.range(0, shardCount).map(shard -> chunkCount).toArray();
     }
 
+    @Test
+    void jobMustFitOnAFileSystemThatItsRecipientsShare() {
+        ClusterSpec.Builder spec = Specs.createSpec(6, 100, 0);
+        spec.getTopologyBuilder().getNodesBuilderList().forEach(node -> node.setHost("one-host"));
+        CoordinatorCluster cluster = createCluster(spec, 100, 3_000, 3_000, 3_000, 3_000, 3_000, 3_000);
+        List<Integer> recipients = cluster.getView().getTopology().getShards(1).getReplicasList();
+        recipients.forEach(server -> cluster.shards.devicesByServer.put(server, 7L));
+        cluster.scheduler.runFor(1_000);
+
+        assertThat(cluster.runCommand(Commands.createReshard("shared", "0%..100%", 1))
+                        .getOutcome()
+                        .getReason())
+                .contains("shares with 2 more would receive about 4800.0 MiB", "has room for 2850.0 MiB");
+        assertThat(cluster.runCommand(Commands.createDrain("drain", 0))
+                        .getOutcome()
+                        .getReason())
+                .contains("has about 1600.0 MiB", "room for 950.0 MiB");
+
+        recipients.forEach(server -> cluster.shards.devicesByServer.put(server, (long) server));
+        cluster.scheduler.runFor(1_000);
+        cluster.runSuccessfully(Commands.createReshard("separate", "0%..100%", 1));
+    }
+
+    @Test
+    void drainIsRejectedIfItsRulesFitOnlySeparately() {
+        int[] diskMibs = IntStream.range(0, 9).map(server -> 3_000).toArray();
+        CoordinatorCluster cluster = createCluster(Specs.createSpec(9, 100, 100, 0), 200, diskMibs);
+        cluster.runSuccessfully(Commands.createScheduleUpdate("windows", "01:00-02:00"));
+        cluster.releaseInitialHold();
+        for (String range : List.of("0%..50%", "50%..100%")) {
+            cluster.runSuccessfully(Commands.createReshard("job-" + range.length(), range, 0, 1));
+            cluster.waitUntilCommitted("job-" + range.length());
+        }
+        cluster.scheduler.runFor(15_000);
+
+        assertThat(cluster.runCommand(Commands.createDrain("drain", 0))
+                        .getOutcome()
+                        .getReason())
+                .contains("has about 1600.0 MiB under rule job-7 and 1 more", "room for 1250.0 MiB");
+    }
+
     private static CoordinatorCluster createCluster(ClusterSpec.Builder spec, int chunkCount, int... diskMibs) {
         CoordinatorCluster cluster = new CoordinatorCluster(spec);
         IntStream.range(0, chunkCount).forEach(chunk -> cluster.shards.bytesByChunk.put(chunk, CHUNK_BYTES));

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.StatusReply;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +47,69 @@ class CoordinatorFaultsTest {
 
         cluster.runSuccessfully(Commands.createScheduleUpdate("now", hour + "-" + hour.plusHours(2)));
         cluster.waitUntilBalanced();
+    }
+
+    @Test
+    void restartedCoordinatorsDoNotCallAServingShardUnavailable() {
+        // The servers take 1.5 s to reconnect, which is below the silence at which a server counts as down.
+        cluster.shards.deadServers.addAll(List.of(4, 5, 6, 7));
+        cluster.scheduler.schedule(1_500, cluster.shards.deadServers::clear);
+        Map<Integer, FakeDisk> disks = cluster.copyDisks();
+        disks.remove(cluster.findLeader());
+        cluster.restartCoordinators(disks);
+        cluster.stepDown();
+
+        StatusReply status = cluster.getStatus();
+
+        assertThat(status.getDownNodesList()).isEmpty();
+        assertThat(status.getUnavailableShardCount()).isZero();
+    }
+
+    @Test
+    void timedHoldLastsItsDurationAfterALeaderWithASlowClock() {
+        cluster.releaseInitialHold();
+        cluster.setWallClockOffset(cluster.findLeader(), Duration.ofSeconds(-9));
+        cluster.scheduler.runFor(100_000);
+        long startMs = placeTimedHold(10_000);
+
+        cluster.stepDown();
+        cluster.waitUntil(() -> cluster.getView().getHolds().isEmpty());
+
+        assertThat(cluster.scheduler.getNowMs() - startMs).isBetween(10_000L, 11_000L);
+    }
+
+    @Test
+    void timedHoldLastsItsDurationAfterAllClocksAreStepped() {
+        cluster.releaseInitialHold();
+        long startMs = placeTimedHold(10_000);
+
+        List.of(1, 2, 3).forEach(node -> cluster.setWallClockOffset(node, Duration.ofHours(1)));
+        cluster.scheduler.runFor(2_000);
+        cluster.stepDown();
+        cluster.waitUntil(() -> cluster.getView().getHolds().isEmpty());
+
+        assertThat(cluster.scheduler.getNowMs() - startMs).isBetween(10_000L, 11_000L);
+    }
+
+    @Test
+    void timedHoldEndsWhileTheLeaderKeepsCrashing() {
+        cluster.releaseInitialHold();
+        placeTimedHold(30_000);
+
+        crashLeadersFor(26_000);
+        assertThat(cluster.getView().getHolds()).hasSize(1);
+
+        crashLeadersFor(20_000);
+        assertThat(cluster.getView().getHolds()).isEmpty();
+    }
+
+    /** Returns the time before the stop. */
+    private long placeTimedHold(long durationMs) {
+        long startMs = cluster.scheduler.getNowMs();
+        Command.Builder stop = Commands.createStop("stop").toBuilder();
+        stop.getStopBuilder().setReleaseAfterMs(durationMs);
+        cluster.runSuccessfully(stop.build());
+        return startMs;
     }
 
     private void crashLeadersFor(long durationMs) {

@@ -75,6 +75,25 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void pausedMoveDoesNotHideTheMajorityOfAZone() {
+        CoordinatorCluster cluster = createCluster(4, 1, 3, 0.1);
+        // Only servers 4 and 7 share a zone.
+        cluster.shards.deadServers.add(5);
+        cluster.waitUntil(() -> cluster.countReplicas(5) == 0);
+        cluster.shards.rebuildDurationMs = 60_000;
+        cluster.shards.deadServers.clear();
+        cluster.waitUntil(() -> cluster.countReplicas(5) == 1);
+        cluster.scheduler.runFor(10_000);
+
+        cluster.runSuccessfully(Commands.createStop("stop", "default", true));
+
+        assertThat(cluster.getView().getTopology().getShards(0).getChangePaused())
+                .isTrue();
+        assertThat(cluster.getStatus().getPlacementWarningsList())
+                .containsExactly("shard 0 has no quorum without zone zone-1");
+    }
+
+    @Test
     void shardsSpreadOverZonesAgainAlthoughNoServerHasRoomForAReplica() {
         CoordinatorCluster cluster = createCluster(30, 30, 3, 0.7);
         long diskBytes = cluster.shards.diskBytesByServer.get(FIRST_SERVER);

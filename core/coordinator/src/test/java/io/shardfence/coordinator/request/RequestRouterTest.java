@@ -4,16 +4,21 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditRecord;
 import io.shardfence.protocol.wire.AuditReply;
 import io.shardfence.protocol.wire.Blocker;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.MapReply;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.OwnedChunk;
 import io.shardfence.protocol.wire.PageQuery;
@@ -21,8 +26,10 @@ import io.shardfence.protocol.wire.RulesQuery;
 import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StepDownReply;
+import io.shardfence.protocol.wire.StepDownRequest;
 import io.shardfence.protocol.wire.StopCommand;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RequestRouterTest {
@@ -129,6 +136,41 @@ class RequestRouterTest {
     }
 
     @Test
+    void stepDownWithoutASuccessorIsNotAudited() {
+        int leader = cluster.findLeader();
+        for (int node : Stream.of(1, 2, 3).filter(node -> node != leader).toList()) {
+            cluster.runSuccessfully(Commands.createNodeChange(
+                    "remove-" + node, ChangeNodeCommand.newBuilder().setRemove("node-" + node)));
+        }
+        cluster.waitUntil(() -> cluster.getView().getTopology().getNodesCount() == 4);
+        Command add = Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(7, NodeRole.NODE_ROLE_COORDINATOR)));
+        cluster.waitForReply(
+                cluster.sendRequest(leader, AdminRequest.newBuilder().setCommand(add)));
+
+        AdminReply reply = cluster.waitForReply(cluster.sendRequest(leader, createStepDown()));
+
+        assertThat(reply.getError().getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
+        assertThat(listAuditedStepDowns()).isEmpty();
+    }
+
+    @Test
+    void attemptsOfOneStepDownShareAnAuditRecord() {
+        // All attempts arrive before the handover begins.
+        cluster.network.setDefaultProfile(LinkProfile.LAN.withDelayUs(1_000, 1_000));
+        long term = cluster.getStatus().getTerm();
+        List<Long> attemptIds = Stream.of(1, 2, 3)
+                .map(node -> cluster.sendRequest(node, createStepDown()))
+                .toList();
+
+        assertThat(attemptIds).allMatch(id -> cluster.waitForReply(id).hasStepDown());
+        assertThat(listAuditedStepDowns())
+                .singleElement()
+                .matches(command -> command.getCaller().equals("henrik")
+                        && command.getStepDown().getTerm() == term);
+    }
+
+    @Test
     void fullQueueRefusesQueriesButKeepsRoomForStop() {
         int follower = cluster.findFollower();
         cluster.network.isolateNodes(List.of(follower, -1));
@@ -203,5 +245,20 @@ class RequestRouterTest {
         cluster.shards.shardsIgnoringCommits.add(1);
         cluster.releaseInitialHold();
         cluster.waitUntil(() -> cluster.getView().getMapVersion() == 1);
+    }
+
+    private static AdminRequest.Builder createStepDown() {
+        return AdminRequest.newBuilder()
+                .setStepDown(StepDownRequest.newBuilder().setCaller("henrik"));
+    }
+
+    private List<Command> listAuditedStepDowns() {
+        cluster.waitUntil(() -> cluster.findLeader() != 0);
+        long requestId = cluster.sendRequest(
+                cluster.findLeader(), AdminRequest.newBuilder().setAudit(PageQuery.getDefaultInstance()));
+        return cluster.waitForReply(requestId).getAudit().getCommandsList().stream()
+                .map(AuditRecord::getCommand)
+                .filter(Command::hasStepDown)
+                .toList();
     }
 }

@@ -24,6 +24,7 @@ import io.shardfence.protocol.wire.RemoveRuleCommand;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.UpdateJobCommand;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -285,5 +286,24 @@ class JobActionsTest {
 
         assertThat(script.commitMove(balancerMove)).isFalse();
         assertThat(script.commitJob("job", commits)).isFalse();
+    }
+
+    @Test
+    void concurrentReshardsStayWithinTheRuleLimit() {
+        StateScript large = new StateScript(10_000);
+        large.runCommand(Commands.createReshard("all", "0%..100%", 0));
+        large.commitJob("all", List.of());
+        for (int index = 0; index < 530; index++) {
+            // Each range splits the first rule once more.
+            String range = String.format(Locale.ROOT, "%.2f%%..%.2f%%", index * 0.1 + 0.05, (index + 1) * 0.1);
+            large.runCommand(Commands.createReshard("job-" + index, range, 0));
+            if (index < 500) {
+                large.commitJob("job-" + index, List.of());
+            }
+        }
+
+        large.state.getActiveJobs().forEach(job -> large.commitJob(job.getId(), List.of()));
+
+        assertThat(large.state.placementRules.getRules()).hasSize(1_023);
     }
 }

@@ -66,7 +66,7 @@ final class BackgroundMonitor {
     private long baseBytesPerSecond;
 
     private volatile long requestedBytesPerSecond = DEFAULT_BYTES_PER_SECOND;
-    private volatile DiskUsage usage = new DiskUsage(0, 0, 0, 0, 0);
+    private volatile DiskUsage usage = new DiskUsage(0, 0, 0, 0, 0, 0);
     private volatile int maxPrefixCount;
     private int appliedPrefixCount;
     private int levelMultiplier = MIN_LEVEL_MULTIPLIER;
@@ -148,7 +148,8 @@ final class BackgroundMonitor {
         upperLevelBytes = Math.max(0, liveBytes - getLevelBytes(statistics, StateDatabase.LAST_LEVEL));
         long freeBytes = disk.getFreeBytes();
         long reserveBytes = database.sizes.getReserveBytes(liveBytes);
-        usage = new DiskUsage(disk.getCapacityBytes(), freeBytes, liveBytes, debtBytes, reserveBytes);
+        usage = new DiskUsage(
+                disk.getCapacityBytes(), freeBytes, liveBytes, debtBytes, reserveBytes, disk.getDeviceId());
         long requiredBytes = diskNearlyFull ? (long) (RECOVERY_RESERVE_COUNT * reserveBytes) : reserveBytes;
         setDiskNearlyFull(
                 errors.isDiskFull() || freeBytes + Math.min(transientBytes, reserveBytes / 2) < requiredBytes);

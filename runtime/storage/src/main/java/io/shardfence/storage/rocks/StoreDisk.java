@@ -1,5 +1,7 @@
 package io.shardfence.storage.rocks;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The file system of a store. */
@@ -7,6 +9,11 @@ interface StoreDisk {
     long getCapacityBytes();
 
     long getFreeBytes();
+
+    /** Returns the device number of the file system, or 0 if it is unknown. */
+    default long getDeviceId() {
+        return 0;
+    }
 
     /** Direct I/O costs less CPU time, and leaves no dirty pages in front of the log's fsync. */
     boolean supportsDirectIo();
@@ -22,6 +29,16 @@ interface StoreDisk {
             @Override
             public long getFreeBytes() {
                 return directory.toFile().getUsableSpace();
+            }
+
+            @Override
+            public long getDeviceId() {
+                try {
+                    return (Long) Files.getAttribute(directory, "unix:dev");
+                } catch (IOException e) {
+                    // The capacity is 0 then too.
+                    return 0;
+                }
             }
 
             @Override
