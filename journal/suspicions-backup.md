@@ -1,0 +1,35 @@
+# Suspicions about backups and the command line
+
+A model checked each on 0.6.0.
+
+| Suspicion | Verdict | Seen by |
+|---|---|---|
+| `execute` with `LOAD` or `REPLACE` guards only its first key | True: an abandoned batch was ordered only before later writes of that key. Only a restore sends batches, and once it has ended its token is refused in log order. Other clients now get `INVALID`. | Reading; `BatchedRestoreTest` checks the refusal |
+| A cut S3 response is not always retried | True for a cut inside the status code, and for XML without a `Content-Length`. Both are now retried. | Running: two new faults of `S3StoreTest` |
+| A macOS `._` file fails `verify DIR` | True, and fixed: such a file counts only if it begins as a snapshot does. | Running: `BackupSetTest` |
+| A removed node's HTTP operation counts as ended | True, and [fixed](bug-removed-node-operation.md). | Running |
+| Concurrent suites get the same ports | Possible, because nothing held a range between its choice and its nodes' start, or while they were down. A UDP socket on each block of 32 ports now does, for a process's last 8 ranges. It ends with the process, and needs no shared directory. | Reading; `PortsTest` |
+| Rows are "not found" after `restore --abandon` | That is what the command is for, and its help and output say so. The rows that were not loaded are still in the backup. The alternative, a cluster that refuses everything, is the state that the operator asks to leave. | Reading |
+| The same after a restore that 0.2.0 left unfinished | Cannot be fixed: 0.2.0 recorded no restore, so such a cluster looks like one whose users wrote those rows. | Reading |
+| The operator token reaches any repository path | True, and granted by the manual, which now spells out the consequence. Confining it would be a new access control. | Reading |
+| Replicas stamp different row versions after a restart | Fixed with [backup-11](bug-backup-11.md), whose `RowVersionsTest` restarts a replica after a lower version. | Reading |
+| A mount is lost just before the manifest is written | Already fixed: the manifest is written between two reads of the header, and read back. `RepositoryFaultTest` unmounts at every store call. | Reading |
+| `audit` into a full disk exits 0 | Already fixed for every command: it exits 1. | Running, into `/dev/full` |
+| A signal during a backup's cut leaves pins | Already fixed: `BackupCut.runAttempt` collects the replicas however it ends. `RepositoryBackupTest.interruptedCutLeavesNoRowsPinned` covers it. | Reading |
+| Parallel snapshots of 1,000 shards time out | Not reproduced, and the cause is unknown. See below. | Running |
+| The manual says that a hold never expires | Corrected: a backup's does, and one with `release_after_ms`. | Reading |
+| The backup routes report an unknown outcome as `rejected` | Already fixed: it is `retryable`, with status 409. | Reading |
+| Their ids are per node, and not every command has `--id` | The ids are recorded at the coordinators. The manual now names the commands that take none. | Reading |
+
+## Parallel snapshots
+
+One Java client with the default timeout of 10 s downloaded all shards at once, about 475 MiB, while another kept 512 writes in flight. All processes were pinned to 4 cores of a busy machine.
+Each size ran once, and both sets verified.
+
+| Servers | Shards | Time | Failed downloads |
+|---|---|---|---|
+| 8 | 400 | 11 s | 0 |
+| 20 | 1,000 | 31 s | 0 |
+
+The shards were small, so few pages were requested ahead. By reading, large ones could still time out: 50 streams of 16 pages wait 12.5 s at the pacer's floor of 16 MiB/s, and
+each repeated request is charged again. The streams halve their windows after one slow page, which should end that.
