@@ -77,3 +77,9 @@ An offer can now have one of four purposes (`SnapshotReceiver.Purpose`). `ADVANC
 | Count an elected leader as recovered | Its entries may name table files that only `damaged/` holds. |
 | Keep the old state machine open beside the advanced log | Its applied index would be wrong for exports and staging reports. |
 | **Close the machine, and open the rows only for `salvage`** | Chosen. It costs a second offer, and the source's read of the shard also beside a dead voter. The receiver's log grows for that long, up to its backlog limit, after which writes wait. |
+
+## Changes to existing tests
+
+- Store replacement was first simulated by changing `WrongDisks.corruptDisk` and `damageBlocks`, so existing seeds ran other faults than before. A model that reviewed the changed tests objected. Both are as in
+  0.5.0 again. `CORRUPT_STORES` and `SHARED_FILE_DAMAGE` are additional faults of seeds 501 to 1,000 of each thousand; one more kind in every seed would have shifted all draws.
+- `SnapshotTest` runs 10 simulated ms after a removal before it counts keys, because the `removed` checkpoint stays until the log's sync.

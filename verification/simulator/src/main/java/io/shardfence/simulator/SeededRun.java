@@ -11,6 +11,7 @@ import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.cluster.TriggerDetector;
 import io.shardfence.simulator.cluster.Violation;
 import io.shardfence.simulator.fault.FaultInjector;
+import io.shardfence.simulator.fault.FaultKind;
 import io.shardfence.simulator.fault.NetworkFaults;
 import io.shardfence.simulator.invariant.ScrubInvariant;
 import io.shardfence.simulator.workload.BackupWorkload;
@@ -113,7 +114,8 @@ public final class SeededRun {
         if (splits != null) {
             splits.scheduleSplits(cluster, triggers);
         }
-        FaultInjector faults = new FaultInjector(cluster, networkFaults, simulation.getOperator(), triggers, timeScale);
+        FaultInjector faults = new FaultInjector(
+                cluster, networkFaults, simulation.getOperator(), triggers, FaultKind.listKinds(seed), timeScale);
         if (Draws.drawChance(random, 0.15)) {
             // The faults and the workload meet a cluster that is still forming.
             cluster.getAllNodes().forEach(SimulatedNode::start);

@@ -23,6 +23,13 @@ class SeedsTest {
                 .hasSizeLessThan(report.probeSeedCounts().size() / 5);
     }
 
+    @Test
+    void seedsThatReplaceStoresPass() {
+        CampaignReport report = Campaign.runSeeds(501, 24, null, THREAD_COUNT, 1);
+        assertThat(report.failures()).isEmpty();
+        assertThat(report.missedProbes()).noneMatch(probe -> probe.matches(".*(CORRUPT_STORES|SHARED_FILE_DAMAGE)"));
+    }
+
     /** A lagging coordinator once asked a source that receives nothing for so long that the other's verification expired. */
     @Test
     void formerlyFailingSeedPasses() {

@@ -43,6 +43,7 @@ public final class FaultInjector {
             NetworkFaults networkFaults,
             OperatorClient operator,
             TriggerDetector triggers,
+            List<FaultKind> kinds,
             int timeScale) {
         this.cluster = cluster;
         this.networkFaults = networkFaults;
@@ -54,9 +55,8 @@ public final class FaultInjector {
         // A run with few kinds of fault reaches states that a run with all of them is too disrupted to reach.
         double kindProbability = random.nextDouble(0.15, 0.9);
 
-        weightedKinds.addAll(Collections.nCopies(
-                Draws.pickInt(random, 1, 1, 20), Draws.pickOne(random, List.of(FaultKind.values()))));
-        for (FaultKind kind : FaultKind.values()) {
+        weightedKinds.addAll(Collections.nCopies(Draws.pickInt(random, 1, 1, 20), Draws.pickOne(random, kinds)));
+        for (FaultKind kind : kinds) {
             weightedKinds.addAll(
                     Collections.nCopies(Draws.drawChance(random, kindProbability) ? kind.getWeight() : 0, kind));
         }
@@ -116,7 +116,9 @@ public final class FaultInjector {
         boolean damagesDisk = kind == FaultKind.OLD_DISK
                 || kind == FaultKind.EMPTY_DISK
                 || kind == FaultKind.BLOCK_DAMAGE
-                || kind == FaultKind.CORRUPT_DISK;
+                || kind == FaultKind.CORRUPT_DISK
+                || kind == FaultKind.CORRUPT_STORES
+                || kind == FaultKind.SHARED_FILE_DAMAGE;
         if (!active || activeFaults.size() >= MAX_ACTIVE_FAULT_COUNT || (damagesDisk && !wrongDisks.canDamage(node))) {
             return;
         }
@@ -183,12 +185,14 @@ public final class FaultInjector {
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
             case READ_STALL -> node.getDisk().stallReads(durationMs);
-            case BLOCK_DAMAGE -> wrongDisks.damageBlocks(node);
+            case BLOCK_DAMAGE -> wrongDisks.damageBlocks(node, false);
+            case SHARED_FILE_DAMAGE -> wrongDisks.damageBlocks(node, true);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);
             case NO_SPACE_FOR_TABLE_FILES -> NodeFaults.enableTableFileFault(node, FakeTableFiles::setLacksSpace);
             case WRITE_STALL -> NodeFaults.stallWrites(node);
             case FULL_DISK -> NodeFaults.fillDisk(node, random);
             case CORRUPT_DISK -> wrongDisks.corruptDisk(node);
+            case CORRUPT_STORES -> wrongDisks.corruptStores(node);
             case TABLE_FILE_DAMAGE -> wrongDisks.damageTableFiles(node);
             case OLD_DISK -> wrongDisks.installOldDisk(node);
             case EMPTY_DISK -> wrongDisks.installEmptyDisk(node);

@@ -1,5 +1,8 @@
 package io.shardfence.simulator.fault;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The faults, each with its base weight. Each is also a probe. */
 public enum FaultKind {
     CRASH(6),
@@ -50,12 +53,26 @@ public enum FaultKind {
     /** Loses, tears or corrupts the table files outside the store, in a crash. */
     TABLE_FILE_DAMAGE(2),
     OLD_DISK(4),
-    EMPTY_DISK(2);
+    EMPTY_DISK(2),
+    /** The node restarts with empty stores, and keeps the corrupt ones. */
+    CORRUPT_STORES(1),
+    /** Damages a file that all replicas share, so that the server replaces its stores while it runs. */
+    SHARED_FILE_DAMAGE(1);
+
+    private static final int SEEDS_PER_BLOCK = 1_000;
 
     private final int weight;
 
     FaultKind(int weight) {
         this.weight = weight;
+    }
+
+    /** Seeds 1 to 500 of each thousand draw no fault that replaces stores, so that they keep their sequences of faults. */
+    public static List<FaultKind> listKinds(long seed) {
+        boolean replacesStores = Math.floorMod(seed - 1, SEEDS_PER_BLOCK) >= SEEDS_PER_BLOCK / 2;
+        return Stream.of(values())
+                .filter(kind -> replacesStores || (kind != CORRUPT_STORES && kind != SHARED_FILE_DAMAGE))
+                .toList();
     }
 
     int getWeight() {

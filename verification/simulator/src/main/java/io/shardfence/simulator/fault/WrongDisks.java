@@ -23,9 +23,6 @@ final class WrongDisks {
     private static final long DAMAGE_READ_INTERVAL_MS = 200;
     private static final int MAX_COPY_COUNT = 4;
     private static final int MIN_GROUP_SIZE = 3;
-    /** Damage in a file that all replicas share makes the server replace its stores. */
-    private static final double SHARED_FILE_PROBABILITY = 0.25;
-
     private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
 
     private final SimulatedCluster cluster;
@@ -76,34 +73,42 @@ final class WrongDisks {
         return installDisk(node, new FakeDisk(cluster.getScheduler()));
     }
 
-    /** The node stops when it detects the damage. At the fault's end it moves its stores aside, which may be readable again. If it
-     * already keeps some, an operator gives it an empty disk. */
+    /** The node stops when it detects the damage. The fault ends when an operator gives it an empty disk. */
     Runnable corruptDisk(SimulatedNode node) {
         damagedNodes.put(node.getInfo().getRole(), node);
         node.getDisk().corrupt();
         return () -> {
-            FakeDisk disk = node.getDisk();
-            if (disk.isCorrupt() && disk.getKeptDisk() != null) {
+            if (node.getDisk().isCorrupt()) {
                 installEmptyDisk(node).run();
-            } else if (disk.isCorrupt()) {
-                if (random.nextBoolean()) {
-                    disk.clearCorruption();
-                }
-                installDisk(node, disk.moveStoresAside()).run();
             }
         };
     }
 
+    /** As {@link #corruptDisk}, but a node that keeps no stores yet moves its stores aside, which may be readable again. */
+    Runnable corruptStores(SimulatedNode node) {
+        Runnable replaceCorruptDisk = corruptDisk(node);
+        return () -> {
+            FakeDisk disk = node.getDisk();
+            if (!disk.isCorrupt() || disk.getKeptDisk() != null) {
+                replaceCorruptDisk.run();
+                return;
+            }
+            if (random.nextBoolean()) {
+                disk.clearCorruption();
+            }
+            installDisk(node, disk.moveStoresAside()).run();
+        };
+    }
+
     /** From the fault's end, the damage is read until it is gone, as a compaction would read it. */
-    Runnable damageBlocks(SimulatedNode node) {
+    Runnable damageBlocks(SimulatedNode node, boolean isFileShared) {
         if (!node.isRunning() || node.getShardViews().isEmpty()) {
             return () -> {};
         }
         damagedNodes.put(node.getInfo().getRole(), node);
         KeyRange range = RaftHost.getGroupRange(
                 Draws.pickOne(random, node.getShardViews()).shard());
-        node.getDisk()
-                .corruptRangeForAsynchronousReads(Draws.drawChance(random, SHARED_FILE_PROBABILITY) ? ALL_KEYS : range);
+        node.getDisk().corruptRangeForAsynchronousReads(isFileShared ? ALL_KEYS : range);
         return () -> readUntilRepaired(node, range);
     }
 
