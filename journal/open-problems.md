@@ -20,7 +20,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Salvage | By reading, it does not check for an unfinished restore. |
 | Copies | By reading: an export request names a bare index, which a diverged follower could match. stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
 | Placement | By reading: the timers for hot shards and unsettled servers restart with each term. |
-| Status | `found_damaged_replicas_total` stays 0 after a store replacement. |
 
 An independent review of the changed tests left these to restore:
 

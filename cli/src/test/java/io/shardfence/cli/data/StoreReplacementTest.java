@@ -125,6 +125,11 @@ class StoreReplacementTest {
         cluster.signalNode("server-3", "CONT");
         waitForLogLine("server-2", "deletes its damaged stores and restarts");
         assertAllReplicasAreWhole();
+        TestCluster.waitUntil(
+                "server-2 counts the replacement",
+                () -> cluster.sendGet("server-2", "/metrics")
+                        .body()
+                        .contains("\nshardfence_found_damaged_replicas_total 1"));
     }
 
     private void assertAllReplicasAreWhole() {

@@ -63,6 +63,7 @@ public final class ServerNode implements Endpoint {
     private final RetainedShards retainedShards;
     private Consumer<Topology> topologyListener = topology -> {};
     private int unsavedTopologyCount;
+    private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
 
     /** {@code seed} has version 0 and supplies addresses until a coordinator sends the topology. */
@@ -148,9 +149,14 @@ public final class ServerNode implements Endpoint {
         return server.replies().getPendingCount();
     }
 
-    /** Returns how many replicas have been found damaged since the start. */
+    /** Notes that this start has replaced damaged stores, whose finding the restart would hide from {@link #getDamageCount}. */
+    public void recordStoreReplacement() {
+        hasReplacedStores = true;
+    }
+
+    /** Returns how many replicas have been found damaged since the start. A replacement of the stores counts as one. */
     public long getDamageCount() {
-        return shards.getDamageCount();
+        return shards.getDamageCount() + (hasReplacedStores ? 1 : 0);
     }
 
     public long getSentCopyByteCount() {

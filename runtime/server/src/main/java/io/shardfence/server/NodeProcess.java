@@ -135,6 +135,7 @@ public final class NodeProcess {
                 Executors.newSingleThreadExecutor(task -> new Thread(task, "shardfence-group-size")));
         storeReplacement = new DamagedStoreFiles(directory.getReplacedStores(), logicExecutor);
         directory.checkStoresArePresent();
+        directory.getStartupLinks().createLinks();
         Executor newThread = task -> new Thread(task, "shardfence-recovery").start();
         var logStore = CompletableFuture.supplyAsync(() -> directory.openLogStore(logicExecutor), newThread);
         var stateStore = CompletableFuture.supplyAsync(() -> directory.openStateStore(logicExecutor), newThread);
@@ -143,6 +144,7 @@ public final class NodeProcess {
 
         NodeContext context = runtime.callOnEventLoop(
                 () -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
+        directory.getStartupLinks().deleteLinks();
         listening = true;
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
@@ -193,6 +195,9 @@ public final class NodeProcess {
 
             runtime.addEndpoint(server);
             server.enableStoreReplacement(replacement);
+            if (directory.hasReplacedStores()) {
+                server.recordStoreReplacement();
+            }
             server.start();
             return new NodeContext(
                     file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, security);

@@ -60,7 +60,7 @@ public final class NodeMetrics {
                         server.getSentCopyByteCount());
         metrics.addCounter(
                 "found_damaged_replicas",
-                "Replicas on this server that had a damaged table file, or that the scrub outvoted.",
+                "Replicas on this server that had a damaged table file, or that the scrub outvoted. Replaced stores count as one.",
                 (double) server.getDamageCount());
         long frozenMs = server.getShardViews().stream()
                 .filter(ShardView::leader)

@@ -6,6 +6,7 @@ import io.shardfence.config.NodeEntry;
 import io.shardfence.config.StorageMemory;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.rocks.RocksStateStore;
+import io.shardfence.storage.rocks.StartupLinks;
 import io.shardfence.storage.rocks.StateStoreOptions;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class DataDirectory implements AutoCloseable {
     private final ClusterFile file;
     private final NodeEntry node;
     private DirectoryFormat format = DirectoryFormat.CURRENT;
+    private boolean hasReplacedStores;
 
     private DataDirectory(Path path, FileChannel lockChannel, ClusterFile file, NodeEntry node) {
         this.path = path;
@@ -57,7 +59,7 @@ public final class DataDirectory implements AutoCloseable {
                 acquireLock(path, lockChannel);
                 DataDirectory directory = new DataDirectory(path, lockChannel, file, node);
                 directory.loadIdentity();
-                directory.getReplacedStores().completeRequests();
+                directory.hasReplacedStores = directory.getReplacedStores().completeRequests();
                 return directory;
             } catch (RuntimeException | IOException e) {
                 lockChannel.close();
@@ -90,6 +92,15 @@ public final class DataDirectory implements AutoCloseable {
 
     public ReplacedStores getReplacedStores() {
         return new ReplacedStores(path);
+    }
+
+    /** Returns whether this start has replaced damaged stores by empty ones. */
+    public boolean hasReplacedStores() {
+        return hasReplacedStores;
+    }
+
+    public StartupLinks getStartupLinks() {
+        return new StartupLinks(path.resolve(STATE_DIRECTORY));
     }
 
     public Path getLogDirectory() {

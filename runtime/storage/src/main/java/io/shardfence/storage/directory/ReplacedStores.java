@@ -92,13 +92,16 @@ public final class ReplacedStores {
         DurableFiles.deleteDirectory(discardedPath);
     }
 
-    /** Must precede the opening of the stores. */
-    void completeRequests() throws IOException {
+    /** Must precede the opening of the stores. Returns whether it has replaced them. */
+    boolean completeRequests() throws IOException {
+        boolean replacesStores =
+                Files.exists(directory.resolve(KEEP_REQUEST)) || Files.exists(directory.resolve(DELETE_REQUEST));
         DurableFiles.deleteDirectory(discardedPath);
         restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);
         moveStores(directory.resolve(DELETE_REQUEST), discardedPath);
         DurableFiles.deleteDirectory(discardedPath);
+        return replacesStores;
     }
 
     private void restoreStores(Path request) throws IOException {

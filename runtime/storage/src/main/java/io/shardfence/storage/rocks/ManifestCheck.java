@@ -25,7 +25,7 @@ final class ManifestCheck {
 
     private ManifestCheck() {}
 
-    /** Throws if the manifest is missing, or if a whole record in its last block has a wrong length. */
+    /** Throws if the manifest is missing, if CURRENT is missing beside table files, or if a whole record in the last block has a wrong length. */
     static void checkManifest(Path directory) {
         Path manifest = directory;
         try {
@@ -37,6 +37,9 @@ final class ManifestCheck {
         } catch (NoSuchFileException e) {
             if (!manifest.equals(directory)) {
                 throw StorageException.forCorruption(manifest + " is missing");
+            } else if (!StartupLinks.listTableNames(directory).isEmpty()) {
+                // RocksDB would create an empty database, and then delete them.
+                throw StorageException.forCorruption(directory.resolve("CURRENT") + " is missing beside table files");
             }
         } catch (IOException e) {
             // RocksDB meets the same error, and tells a failed read from a failed open.

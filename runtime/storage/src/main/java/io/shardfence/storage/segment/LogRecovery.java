@@ -48,6 +48,8 @@ final class LogRecovery {
             }
             replaySegment(segment, i == segments.size() - 1);
         }
+        Segment newest = segments.isEmpty() ? null : index.segments.getNewest();
+        new SyncMarker(directory).checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount));
         index.groups.forEach((id, group) -> checkComplete(directory, id, group));
         return segments.size();
     }

@@ -25,6 +25,7 @@ final class SegmentWriter implements AutoCloseable {
     private static final String FREE_SUFFIX = ".free";
 
     private final Path directory;
+    private final SyncMarker syncMarker;
     private final Deque<Path> freeFiles = new ArrayDeque<>();
     private final ByteBuffer zeros = ByteBuffer.allocateDirect(PREALLOCATION_BYTES);
     private final WriteRetry retry = new WriteRetry(this::deleteFreeFiles);
@@ -39,6 +40,7 @@ final class SegmentWriter implements AutoCloseable {
     /** Continues {@code newest} at its byte count, and creates its file if there is none. */
     SegmentWriter(Path directory, Segment newest) throws IOException {
         this.directory = directory;
+        syncMarker = new SyncMarker(directory);
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + FREE_SUFFIX)) {
             paths.forEach(freeFiles::add);
         }
@@ -63,6 +65,7 @@ final class SegmentWriter implements AutoCloseable {
             writeBuffer();
             preallocate();
             syncFile();
+            syncMarker.recordSync(writtenLocation);
             for (Batch batch : batches) {
                 for (Segment obsolete : batch.obsoleteSegments) {
                     freeSegment(obsolete);

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacedStoresTest {
     private static final byte[] KEY = {1};
@@ -140,6 +142,90 @@ class ReplacedStoresTest {
                             StorageException.class,
                             e -> assertThat(e.isCorruption()).isTrue());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"state,CURRENT", "state,MANIFEST-.*", "log,.*log"})
+    void missingFileIsCorruptionAtEveryStart(String store, String namePattern) throws IOException {
+        Files.delete(findFile(store, namePattern));
+
+        expectCorruptionTwice();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"state,CURRENT", "state,MANIFEST-.*", "log,.*log"})
+    void emptiedFileIsCorruptionAtEveryStart(String store, String namePattern) throws IOException {
+        Files.write(findFile(store, namePattern), new byte[0]);
+
+        expectCorruptionTwice();
+    }
+
+    @Test
+    void missingNewestSegmentBehindAnIntactOneIsCorruption() throws IOException {
+        try (SegmentedLogStore log = new SegmentedLogStore(path.resolve("log"), tasks, 1_000)) {
+            for (int index = 1; index <= 2; index++) {
+                log.append(7, index, 1, ByteString.copyFrom(new byte[1_000]));
+                tasks.waitForCallback(log::sync);
+            }
+        }
+        Files.delete(findFile("log", "00000002-.*log"));
+
+        expectCorruptionTwice();
+    }
+
+    @Test
+    void tableFilesSurviveAStartOnATruncatedManifest() throws IOException {
+        Path manifest = findManifest();
+        byte[] manifestBytes = Files.readAllBytes(manifest);
+        Files.write(manifest, Arrays.copyOf(manifestBytes, lastFlushOffset));
+        assertThat(readValueWithStartupLinks()).isEqualTo("value 1");
+
+        Files.write(findManifest(), manifestBytes);
+
+        assertThat(readValueWithStartupLinks()).isEqualTo("value 2");
+    }
+
+    @Test
+    void onlyTheStartThatReplacesTheStoresReportsIt() throws IOException {
+        new ReplacedStores(path).requestReplacement(false);
+
+        for (boolean isFirstStart : List.of(true, false)) {
+            try (DataDirectory data = openDirectory()) {
+                assertThat(data.hasReplacedStores()).isEqualTo(isFirstStart);
+            }
+        }
+    }
+
+    private String readValueWithStartupLinks() {
+        try (DataDirectory data = openDirectory()) {
+            data.getStartupLinks().createLinks();
+            try (RocksStateStore state = data.openStateStore(tasks)) {
+                return new String(state.get(KEY), ISO_8859_1);
+            }
+        }
+    }
+
+    private void expectCorruptionTwice() throws IOException {
+        List<Path> tables = listFiles("state", ".sst");
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (DataDirectory data = openDirectory()) {
+                assertThatThrownBy(() -> {
+                            data.openLogStore(tasks).close();
+                            data.openStateStore(tasks).close();
+                        })
+                        .isInstanceOfSatisfying(
+                                StorageException.class,
+                                e -> assertThat(e.isCorruption()).isTrue());
+            }
+        }
+        assertThat(listFiles("state", ".sst")).isEqualTo(tables);
+    }
+
+    private Path findFile(String store, String namePattern) throws IOException {
+        return listFiles(store, "").stream()
+                .filter(candidate -> candidate.toFile().getName().matches(namePattern))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void expectCorruption(String text) {

@@ -10,6 +10,7 @@ import io.shardfence.storage.StorageException;
 import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ class SegmentedLogStoreTest {
                 tasks.waitForCallback(store::sync);
             }
             revertRandomSectors(listSegments().get(0), before);
+            deleteSyncMarker();
         }
         assertThat(tornCount).isGreaterThan(20);
     }
@@ -206,6 +208,7 @@ class SegmentedLogStoreTest {
             tasks.waitForCallback(store::sync);
         }
         flipBit(listSegments().get(0), 2 * PAYLOAD.size());
+        deleteSyncMarker();
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
             // With its BEGIN_BATCH and DECLARE_GROUP, this entry takes exactly the bytes of the torn one.
             store.append(1, 2, 2, PAYLOAD.substring(2 * LogRecord.HEADER_BYTES));
@@ -224,6 +227,7 @@ class SegmentedLogStoreTest {
             writer.commitBatches(List.of(new Batch(segment), new Batch(segment)));
         }
         flipBit(segment.path, 0);
+        deleteSyncMarker();
 
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
             assertThat(store.recover()).isEmpty();
@@ -240,6 +244,7 @@ class SegmentedLogStoreTest {
             tasks.waitForCallback(store::sync);
         }
         Files.write(listSegments().get(1), new byte[0]);
+        deleteSyncMarker();
         try (SegmentedLogStore store = openStore(PAYLOAD.size())) {
             store.removeGroup(1);
             tasks.waitForCallback(store::sync);
@@ -273,6 +278,15 @@ class SegmentedLogStoreTest {
                 .satisfies(error -> assertThat(StorageException.describeProblem(error))
                         .contains(problem)
                         .doesNotContain("move it aside"));
+    }
+
+    /** A crash within the first sync of a segment leaves no marker for it. */
+    private void deleteSyncMarker() throws IOException {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(directory, "*.synced")) {
+            for (Path marker : markers) {
+                Files.delete(marker);
+            }
+        }
     }
 
     private static void flipBit(Path path, int offset) throws IOException {
