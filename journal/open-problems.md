@@ -7,7 +7,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 
 | Id | Fault |
 |---|---|
-| volumes-1 | After a restore of volumes, the server with the newest volume starts late, with a shutdown token, and another is dead. `salvage` exits 0 without 240 acknowledged writes: `SalvageSources` compares bare indexes of two histories, and `SalvageReader` serves a diverged replica. |
 | volumes-3 | In the same state `recover --trust-disks` exits 0, and the shard stays down. By reading, a diverged replica yields only after a commit without it. |
 | consensus-8, remainder | Beside a second wrong disk, the last second of writes before a store's damage is no floor, and can be lost. |
 | core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
@@ -17,7 +16,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | core-2 | A hung sync of the state store stalls a shard while `health` exits 0. By reading, a leader does not hand over for `StateFlusher.isHung`. |
 | core-4 | Copies starve on a slow network. |
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |
-| Salvage | By reading, it does not check for an unfinished restore. |
 | Copies | By reading: an export request names a bare index, which a diverged follower could match. stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
 | Placement | By reading: the timers for hot shards and unsettled servers restart with each term. |
 

@@ -15,6 +15,7 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -70,6 +71,9 @@ public final class SalvageCommand extends ClusterCommand {
             throw new IllegalArgumentException("--output " + output + " exists");
         }
         StatusReply status = placeHold(admin);
+        if (Restores.isUnfinished(status.getRestore())) {
+            warnings.add(Restores.UNFINISHED_REASON);
+        }
         Salvage salvage;
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             SalvageSources sources = probeReplicas(client, topology);

@@ -79,6 +79,18 @@ class RestoreSafetyTest {
     }
 
     @Test
+    void salvageDuringARestoreExitsWith3() {
+        beginRestore(RestoreStage.RESTORE_STAGE_LOADING);
+
+        JsonNode result = CLUSTER.runJson(
+                3, "salvage", "--shard=0", "--output=" + CLUSTER.getDirectory().resolve("salvage.jsonl"));
+
+        assertThat(result.get("warnings")).map(JsonNode::asText).containsExactly(Restores.UNFINISHED_REASON);
+        CLUSTER.runJson(0, "restore", "--abandon");
+        CLUSTER.runJson(0, "start", "--hold", "salvage");
+    }
+
+    @Test
     void resumedRestoreRepeatsTheCheckForRowsUntilItHasPassed() {
         TestRows.writeRows(CLUSTER, USER_ROWS);
         beginRestore(RestoreStage.RESTORE_STAGE_CHECKING);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a shard's newest replica, and takes those that it lacks or cannot read from the other replicas. */
@@ -21,7 +22,7 @@ public final class Salvage {
     private static final int FALLBACK_PAGE_BYTES = 16 << 10;
 
     private final List<ReplicaReader> replicas;
-    private final long requiredIndex;
+    private final Predicate<SalvagePage> isOlderPage;
     private final RowLineWriter writer;
     private final List<PositionRange> lostRanges = new ArrayList<>();
     private final List<PositionRange> olderRanges = new ArrayList<>();
@@ -35,7 +36,7 @@ public final class Salvage {
     /** {@code sources} has probed its replicas. */
     public Salvage(SalvageSources sources, RowLineWriter writer) {
         replicas = sources.listReaders();
-        requiredIndex = sources.getRequiredIndex();
+        isOlderPage = sources.createOlderPageFilter();
         this.writer = writer;
     }
 
@@ -61,7 +62,7 @@ public final class Salvage {
         return lostRanges;
     }
 
-    /** Returns the positions whose rows came from a replica that has applied less, and so may lack the last writes. */
+    /** Returns the positions whose rows came from a replica that has applied less or holds a lost history, and so may lack the last writes. */
     public List<PositionRange> getOlderRanges() {
         return olderRanges;
     }
@@ -124,7 +125,7 @@ public final class Salvage {
     /** Writes the rows up to {@code rangeEnd}, and returns where the next page begins, or null after the last position. */
     private @Nullable RowCursor writePage(ShardQueryReply page, RowCursor from, long rangeEnd) throws IOException {
         long lastPosition = getMinimum(rangeEnd, page.getSalvage().getLastPosition());
-        if (page.getSalvage().getAppliedIndex() < requiredIndex) {
+        if (isOlderPage.test(page.getSalvage())) {
             long end = page.hasNext() ? getMinimum(page.getNext().getPosition(), lastPosition) : lastPosition;
             addRange(olderRanges, from.getPosition(), end);
         }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /** Orders the replicas of a shard, and proves, if it can, that the first has every write that was acknowledged before. */
 public final class SalvageSources {
@@ -44,15 +45,16 @@ public final class SalvageSources {
         }
     }
 
-    /** Returns the replicas that answer, descending by applied index. */
+    /** Returns the replicas that answer, descending by applied index, and those of a lost history last. */
     public List<ReplicaReader> listReaders() {
         return sortAnswers().stream().map(answer -> getReader(answer.getKey())).toList();
     }
 
-    /** Returns the applied index from which on a replica's rows are as new as those of the first. */
-    public long getRequiredIndex() {
+    /** Returns a test for the pages that may lack writes which the first replica has. */
+    Predicate<SalvagePage> createOlderPageFilter() {
         SalvagePage newest = sortAnswers().get(0).getValue();
-        return newest.hasLastRowChangeIndex() ? newest.getLastRowChangeIndex() : newest.getAppliedIndex();
+        long requiredIndex = newest.hasLastRowChangeIndex() ? newest.getLastRowChangeIndex() : newest.getAppliedIndex();
+        return page -> page.getAppliedIndex() < requiredIndex || ReplicaHistories.haveDiverged(page, newest);
     }
 
     /** Returns why the first replica may lack acknowledged writes, or nothing if it has them all. */
@@ -66,12 +68,18 @@ public final class SalvageSources {
                 warnings.add(node + " has not applied its log since its start, so the last writes may be missing");
             }
         }
+        if (!isHistoryDecided()) {
+            warnings.add(
+                    "the replicas hold different histories after a restore of volumes or recover --trust-disks, and no majority shows which has won");
+        }
         return isCurrent() ? List.of() : warnings;
     }
 
     /** An acknowledged write was applied by some replica, and is in the logs of a majority. Either fact can bound its index. */
     private boolean isCurrent() {
-        if (answersByNode.size() == readersByNode.size()
+        if (!isHistoryDecided()) {
+            return false;
+        } else if (answersByNode.size() == readersByNode.size()
                 && answersByNode.values().stream().noneMatch(SalvagePage::getReplayingLog)) {
             return true;
         }
@@ -80,6 +88,14 @@ public final class SalvageSources {
                 .filter(logIndex -> logIndex <= appliedIndex)
                 .count();
         return readersByNode.size() - coveredLogCount <= voterCount / 2;
+    }
+
+    private boolean isHistoryDecided() {
+        return getHistories().hasWon(sortAnswers().get(0).getValue());
+    }
+
+    private ReplicaHistories getHistories() {
+        return new ReplicaHistories(answersByNode.values(), readersByNode.size());
     }
 
     private void sendProbes(Collection<String> nodes) throws IOException {
@@ -106,7 +122,8 @@ public final class SalvageSources {
 
     private List<Map.Entry<String, SalvagePage>> sortAnswers() {
         return answersByNode.entrySet().stream()
-                .sorted(Comparator.comparingLong(answer -> -answer.getValue().getAppliedIndex()))
+                .sorted(Map.Entry.comparingByValue(Comparator.comparing(getHistories()::hasLost)
+                        .thenComparingLong(answer -> -answer.getAppliedIndex())))
                 .toList();
     }
 

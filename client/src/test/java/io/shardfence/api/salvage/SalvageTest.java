@@ -7,6 +7,7 @@ import io.shardfence.api.salvage.Salvage.ReplicaReader;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.PositionRange;
+import io.shardfence.protocol.wire.RaftBranch;
 import io.shardfence.protocol.wire.SalvagePage;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import java.io.IOException;
@@ -95,6 +96,48 @@ class SalvageTest {
         sources.probeReplicas(Duration.ofMinutes(1));
 
         assertThat(sources.listWarnings()).isEmpty();
+    }
+
+    @Test
+    void replicaOfALostHistoryIsReadLastDespiteItsHigherIndex() throws Exception {
+        ReplicaReader diverged = createReplica(ALL_POSITIONS, createIndexes(90, 90));
+        ReplicaReader current = createReplica(LOWER_HALF, createBranched(9, 5));
+
+        SalvageSources sources = probeReplicas(diverged, current, current);
+
+        assertThat(sources.listReaders()).containsExactly(current, current, diverged);
+        assertThat(sources.listWarnings()).isEmpty();
+        assertThat(probeReplicas(diverged, current, DEAD_REPLICA).listWarnings())
+                .isNotEmpty();
+        assertThat(salvageRange(ALL_POSITIONS, diverged, current).getOlderRanges())
+                .containsExactly(UPPER_HALF);
+    }
+
+    @Test
+    void replicaThatHasNotReachedABranchIsOrderedByItsIndex() throws Exception {
+        ReplicaReader lagging = createReplica(ALL_POSITIONS, createIndexes(4, 4));
+        ReplicaReader unapplied = createReplica(ALL_POSITIONS, createBranched(3, 5));
+
+        assertThat(probeReplicas(unapplied, lagging).listReaders()).containsExactly(lagging, unapplied);
+    }
+
+    @Test
+    void onlyAMajorityDecidesBetweenHistoriesThatBothHaveABranch() throws Exception {
+        ReplicaReader diverged = createReplica(ALL_POSITIONS, createBranched(90, 7));
+        ReplicaReader current = createReplica(ALL_POSITIONS, createBranched(9, 5));
+        ReplicaReader lagging = createReplica(ALL_POSITIONS, createIndexes(4, 4));
+
+        assertThat(probeReplicas(diverged, current, current).listReaders()).startsWith(current);
+        assertThat(probeReplicas(diverged, current, current).listWarnings()).isEmpty();
+        assertThat(probeReplicas(diverged, current, lagging).listWarnings())
+                .singleElement()
+                .asString()
+                .contains("different histories");
+    }
+
+    private static SalvagePage.Builder createBranched(long appliedIndex, long branchIndex) {
+        return createIndexes(appliedIndex, appliedIndex)
+                .addBranches(RaftBranch.newBuilder().setIndex(branchIndex).setLeadershipId(1));
     }
 
     private static Salvage salvageRange(PositionRange range, ReplicaReader... replicas) throws Exception {

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.RaftBranch;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,9 +10,6 @@ import java.util.List;
  * diverge without the later one having the higher term. See journal/diverged-logs.md.
  */
 final class BranchHistory {
-    /** A branch needs a start beside an absent member, so this many never begin between two volume snapshots. */
-    static final int MAX_BRANCH_COUNT = 64;
-
     private final List<RaftBranch> branches = new ArrayList<>();
 
     /** Returns whether a log with {@code branches} holds the newest of {@code required}, and thereby all of them. */
@@ -21,14 +19,14 @@ final class BranchHistory {
         }
         RaftBranch newest = required.get(required.size() - 1);
         return branches.contains(newest)
-                || (branches.size() == MAX_BRANCH_COUNT
+                || (branches.size() == Limits.MAX_BRANCH_COUNT
                         && newest.getIndex() < branches.get(0).getIndex());
     }
 
     /** Returns the newest branches up to {@code index}, which must be at least the applied index. */
     List<RaftBranch> getThrough(long index) {
         int count = countThrough(index);
-        return List.copyOf(branches.subList(Math.max(0, count - MAX_BRANCH_COUNT), count));
+        return List.copyOf(branches.subList(Math.max(0, count - Limits.MAX_BRANCH_COUNT), count));
     }
 
     List<RaftBranch> getLatest() {
@@ -57,7 +55,7 @@ final class BranchHistory {
     }
 
     void removeSuperseded(long appliedIndex) {
-        branches.subList(0, Math.max(0, countThrough(appliedIndex) - MAX_BRANCH_COUNT))
+        branches.subList(0, Math.max(0, countThrough(appliedIndex) - Limits.MAX_BRANCH_COUNT))
                 .clear();
     }
 

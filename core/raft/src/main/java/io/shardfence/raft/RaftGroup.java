@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.RaftAppliedState;
+import io.shardfence.protocol.wire.RaftBranch;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
 import io.shardfence.protocol.wire.RaftMembership;
@@ -294,6 +295,11 @@ final class RaftGroup implements Replica {
     @Override
     public void requestRebuild() {
         applier.requestRebuild();
+    }
+
+    @Override
+    public List<RaftBranch> getCommittedBranches() {
+        return log.branches.getThrough(Math.max(state.commitIndex, applier.getAppliedIndex()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.shardfence.raft;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.RaftBranch;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,11 @@ public interface Replica {
      * after a rollback of disks, so together with the index it identifies the whole history. It grows along a log.
      */
     long getAppliedLeadershipId();
+
+    /** Returns the newest committed branches. Replicas that disagree on one hold different histories. */
+    default List<RaftBranch> getCommittedBranches() {
+        return List.of();
+    }
 
     /** Returns whether it may have applied more before its last start than it has now. */
     default boolean isReplayingLog() {

@@ -54,6 +54,19 @@ class DivergenceTest {
     }
 
     @Test
+    void committedBranchesTellTheHistoriesApart() {
+        restoreTwoOfThree(0);
+        cluster.commitCommands(1);
+        cluster.isolateNodes(3);
+
+        startNodes(3);
+
+        assertThat(cluster.getReplica(1).getCommittedBranches())
+                .isNotEmpty()
+                .isNotEqualTo(cluster.getReplica(3).getCommittedBranches());
+    }
+
+    @Test
     void twoLateReplicasDoNotWinTheVoteOfAThird() {
         cluster = TestCluster.createFormed(5);
         List.of(1, 2, 3).forEach(node -> disks.put(node, cluster.sealNode(node)));

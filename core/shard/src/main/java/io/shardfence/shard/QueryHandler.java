@@ -209,6 +209,7 @@ final class QueryHandler {
     private ShardQueryReply.Builder addLogIndexes(ShardQueryReply.Builder reply) {
         return reply.setSalvage(reply.getSalvage().toBuilder()
                 .setLastLogIndex(replica.getLastLogIndex())
+                .addAllBranches(replica.getCommittedBranches())
                 .setLastRowChangeIndex(
                         Math.min(lastRowChangeIndex, reply.getSalvage().getAppliedIndex())));
     }
