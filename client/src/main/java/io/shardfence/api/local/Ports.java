@@ -3,6 +3,7 @@ package io.shardfence.api.local;
 import io.shardfence.config.NodeEntry;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
@@ -81,7 +82,7 @@ public final class Ports {
         List<DatagramSocket> sockets = new ArrayList<>();
         try {
             for (int port = basePort; port < basePort + portCount; port += BLOCK_PORT_COUNT) {
-                sockets.add(new DatagramSocket(new InetSocketAddress(LOOPBACK_HOST, port)));
+                sockets.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
             }
             if (IntStream.range(basePort, basePort + portCount).allMatch(port -> isFree(LOOPBACK_HOST, port))) {
                 RESERVATIONS.add(sockets);

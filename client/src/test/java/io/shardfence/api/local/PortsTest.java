@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.BindException;
 import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +21,7 @@ class PortsTest {
     void reservedRangeIsNotReturnedAgainAlthoughNothingListensOnIt() {
         int basePort = Ports.findFreeRange(15);
 
-        assertThatThrownBy(() -> new DatagramSocket(new InetSocketAddress(Ports.LOOPBACK_HOST, basePort)).close())
+        assertThatThrownBy(() -> new DatagramSocket(basePort, InetAddress.getLoopbackAddress()).close())
                 .isInstanceOf(BindException.class);
         // Only 16 blocks are above this ephemeral range.
         assertThat(IntStream.range(0, 6).mapToObj(index -> Ports.findFreeRange(32, 1_024, 65_023) / 32))
