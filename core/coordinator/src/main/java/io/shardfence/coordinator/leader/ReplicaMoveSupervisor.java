@@ -49,9 +49,10 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
             return true;
         }
         if (shard.getChangePaused()) {
-            return hasLoggedPause(shard) && !hasUnrecordedVoter(shard);
+            return hasLoggedPause(shard) && reviseMove(shard).isEmpty();
         }
-        return !Topologies.listReplacedReplicas(shard).isEmpty() && isRepair(shard);
+        // A cancelled change that needs no promotion ends soon.
+        return isRepair(shard) && !(Topologies.listReplacedReplicas(shard).isEmpty() && areAllTargetsVoters(shard));
     }
 
     private boolean hasLoggedPause(ShardInfo shard) {
@@ -107,14 +108,12 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
 
     private Verdict judgeChange(ShardInfo shard) {
         List<Integer> replaced = Topologies.listReplacedReplicas(shard);
-        if (replaced.isEmpty()
-                || replaced.stream().anyMatch(servers::needsReplacement)
-                || context.listNewMembers(shard).allMatch(MemberHealth::getVoter)) {
+        if (replaced.stream().anyMatch(servers::needsReplacement) || areAllTargetsVoters(shard)) {
             return Verdict.CONTINUE;
         }
         if (replaced.stream().allMatch(context.liveness()::isAlive)
                 && hasUsablePreviousVoters(shard)
-                && context.listNewMembers(shard).noneMatch(MemberHealth::getVoter)
+                && canCancel(shard)
                 && (isRepair(shard) || shard.getTargetReplicasList().stream().anyMatch(servers::needsReplacement))) {
             return Verdict.CANCEL;
         }
@@ -130,6 +129,18 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
                         || Topologies.listReplacedReplicas(shard).stream().allMatch(this::isLeaving));
     }
 
+    /** A previous member may be a learner too, if it was removed before it became a target again. */
+    private boolean areAllTargetsVoters(ShardInfo shard) {
+        return shard.getTargetReplicasList().stream()
+                .allMatch(node ->
+                        context.liveness().getMemberHealth(shard.getId(), node).getVoter());
+    }
+
+    private boolean canCancel(ShardInfo shard) {
+        return !Topologies.listReplacedReplicas(shard).isEmpty()
+                && context.listNewMembers(shard).noneMatch(MemberHealth::getVoter);
+    }
+
     private boolean isLeaving(int server) {
         return context.state().membership.getNode(server).getLeaving();
     }
@@ -142,7 +153,7 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
 
     /** A new member that is unreachable or recovering may hold any part of its rows. */
     private boolean hasReceivedNothing(ShardInfo shard) {
-        return context.listNewMembers(shard).noneMatch(MemberHealth::getVoter)
+        return canCancel(shard)
                 && context.listNewMembers(shard)
                         .allMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_UNSPECIFIED
                                 || (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT

@@ -82,6 +82,31 @@ class NodeRemovalTest {
     }
 
     @Test
+    void stopPausesAChangeThatWaitsForAPreviousMember() {
+        CoordinatorCluster cluster = beginSlowRemoval();
+        cluster.scheduler.runFor(REBUILD_DURATION_MS / 4);
+        ShardInfo changing = cluster.getView().getTopology().getShardsList().stream()
+                .filter(Topologies::isChangingReplicas)
+                .findFirst()
+                .orElseThrow();
+        int learner = Topologies.getPreviousReplicas(changing).stream()
+                .filter(server -> server != FIRST_SERVER)
+                .findFirst()
+                .orElseThrow();
+        List<Integer> voters = changing.getReplicasList().stream()
+                .filter(server -> server != learner)
+                .toList();
+        cluster.shards.votersByShard.put(changing.getId(), voters);
+        cluster.scheduler.runFor(2_000);
+
+        cluster.runSuccessfully(Commands.createStop("stop", "default", true));
+
+        ShardInfo paused = cluster.getView().getTopology().getShards(changing.getId());
+        assertThat(paused.getChangePaused()).isTrue();
+        assertThat(Topologies.getPreviousReplicas(paused)).isEqualTo(voters);
+    }
+
+    @Test
     void pausedMovesLeaveTheirServerFreeForARepair() {
         CoordinatorCluster cluster = createCluster(12, 16, 1, 0.1);
         cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
