@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.leader.ClusterClock;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.leader.LeaderContext;
+import io.shardfence.coordinator.leader.OperationRates;
 import io.shardfence.coordinator.leader.Proposer;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.NodeLiveness;
@@ -50,6 +51,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             ShardReports reports,
             NodeLiveness liveness,
             HealthProber prober,
+            OperationRates operationRates,
             RequestRouter router,
             Consumer<Topology> topologyListener) {}
 
@@ -134,7 +136,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             LOG.info("leading the coordinator group: term={} map_version={}", term, state.getMapVersion());
             leader = new Leader(
                     new LeaderContext(host.env(), host.rules(), state, replica, host.reports(), host.liveness()),
-                    host.prober());
+                    host.prober(),
+                    host.operationRates());
             leader.start();
         } else if (initializationTerm != term) {
             CoordinatorAction initialize =

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator;
 
 import io.shardfence.coordinator.leader.Leader;
+import io.shardfence.coordinator.leader.OperationRates;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;
@@ -55,6 +56,7 @@ public final class CoordinatorNode implements Endpoint {
     private final ShardReports reports;
     private final NodeLiveness liveness;
     private final HealthProber prober;
+    private final OperationRates operationRates;
     private final TopologyRelay relay;
     private final RequestRouter router;
     private final RaftHost raftHost;
@@ -80,12 +82,13 @@ public final class CoordinatorNode implements Endpoint {
         this.bootstrap = bootstrap;
         topology = spec.getTopology();
         reports = new ShardReports(env.scheduler());
+        operationRates = new OperationRates(env.scheduler(), reports);
         relay = new TopologyRelay(env.network());
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
         router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology);
-        CoordinatorMachine.Host host =
-                new CoordinatorMachine.Host(env, rules, spec, reports, liveness, prober, router, this::setTopology);
+        CoordinatorMachine.Host host = new CoordinatorMachine.Host(
+                env, rules, spec, reports, liveness, prober, operationRates, router, this::setTopology);
         raftHost = new RaftHost(
                 env,
                 logStore,
@@ -252,8 +255,11 @@ public final class CoordinatorNode implements Endpoint {
 
     private void runTick() {
         Leader leader = getLeader();
+        ClusterState state = machine == null ? null : machine.getState();
         if (leader != null) {
             leader.onTick();
+        } else if (state != null) {
+            operationRates.onFollowerTick(state);
         }
         prober.onTick();
         router.dispatchAll();

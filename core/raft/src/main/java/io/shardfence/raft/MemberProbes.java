@@ -59,6 +59,11 @@ final class MemberProbes {
                     .setNode(node)
                     .setVoter(group.getVoters().contains(node))
                     .setState(getState(node, requiredIndex));
+            if (node != host.nodeId) {
+                host.peers.getSuspectedPeers(node).stream()
+                        .filter(peer -> peer != host.nodeId && group.getVoters().contains(peer))
+                        .forEach(member::addSuspectedMembers);
+            }
             Replicator replicator = leader.getReplicator(node);
             if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
                 member.setRebuild(

@@ -27,6 +27,7 @@ final class PeerMonitor {
 
     private final HostContext host;
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
+    private List<Integer> suspectedPeers = List.of();
     private boolean membersChanged;
     private boolean sealing;
     private boolean ownDiskNearlyFull;
@@ -55,6 +56,11 @@ final class PeerMonitor {
     long getEligibleDurationMs(int node) {
         Peer peer = getPeer(node);
         return peer.alive && !peer.declinesLeadership ? host.getNowMs() - peer.eligibleSinceMs : -1;
+    }
+
+    /** Returns the nodes that another {@code node} shares a group with and suspects, as of its last heartbeat. */
+    List<Integer> getSuspectedPeers(int node) {
+        return getPeer(node).suspectedPeers;
     }
 
     boolean isDiskHung(int node) {
@@ -142,6 +148,12 @@ final class PeerMonitor {
             // An idle group gets no tick, and so would not hand over.
             host.groups.values().forEach(RaftGroup::requestFlush);
         }
+        if (heartbeatDue) {
+            suspectedPeers = peers.values().stream()
+                    .filter(peer -> peer.sharesGroup && !peer.alive)
+                    .map(peer -> peer.node)
+                    .toList();
+        }
         long nowMs = host.getNowMs();
         for (Peer peer : new ArrayList<>(peers.values())) {
             if (nowMs - peer.lastHeardMs >= getTimeoutMs(peer)) {
@@ -184,6 +196,7 @@ final class PeerMonitor {
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
+        peer.suspectedPeers = heartbeat.getSuspectedPeersList();
         peer.diskHung = heartbeat.getDiskHung();
         if (peer.declinesLeadership || peer.diskNearlyFull) {
             peer.eligibleSinceMs = nowMs;
@@ -202,6 +215,9 @@ final class PeerMonitor {
                 .setDiskNearlyFull(ownDiskNearlyFull)
                 .setDiskHung(host.isDiskHung())
                 .setDeclinesLeadership(host.declinesLeadership());
+        if (peer.alive) {
+            heartbeat.addAllSuspectedPeers(suspectedPeers);
+        }
         if (peer.clockOffsetMs != null) {
             heartbeat.setEchoTimeMs(schedulerMs + peer.clockOffsetMs);
         }
@@ -249,6 +265,7 @@ final class PeerMonitor {
         boolean declinesLeadership;
         boolean diskNearlyFull;
         boolean diskHung;
+        List<Integer> suspectedPeers = List.of();
         long uptimeMs;
         long wallClockOffsetUs;
         boolean sealed;

@@ -10,8 +10,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ final class CopyScheduler {
     private final EventLoopShare loopShare;
     private final TreeSet<CopySender> tableQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
     private final TreeSet<CopySender> rowQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
+    /** Copies that have caught up never finish by themselves, so they alternate with the others, in order of arrival. */
+    private final Set<CopySender> caughtUpQueue = new LinkedHashSet<>();
     /** The recipient of each table file in progress. */
     private final List<Integer> tableRecipients = new ArrayList<>();
 
@@ -44,6 +47,7 @@ final class CopyScheduler {
     private long inFlightBytes;
     private int followerExportCount;
     private boolean awaitsGrant;
+    private boolean wasLastTurnCaughtUp;
     private long sentByteCount;
     private long lastCoordinatorContactMs;
 
@@ -82,7 +86,8 @@ final class CopyScheduler {
     }
 
     void enqueue(CopySender sender, boolean needsTable) {
-        if ((needsTable ? tableQueue : rowQueue).add(sender)) {
+        Set<CopySender> queue = needsTable ? tableQueue : sender.isCaughtUp() ? caughtUpQueue : rowQueue;
+        if (queue.add(sender)) {
             sendTask.request();
         }
     }
@@ -90,6 +95,7 @@ final class CopyScheduler {
     void dequeue(CopySender sender) {
         tableQueue.remove(sender);
         rowQueue.remove(sender);
+        caughtUpQueue.remove(sender);
     }
 
     /** Returns the task that releases the reservation. */
@@ -130,7 +136,7 @@ final class CopyScheduler {
     /** The budget applies neither to a scan, which {@link EventLoopShare} limits, nor to a batch for which users wait. */
     void onBatchEnded(int messageBytes, long durationMs, boolean obeysBudget) {
         long budgetUs = obeysBudget ? pacer.getBudgetUs() : Pacer.UNLIMITED_BUDGET_US;
-        window.recordBatch(messageBytes, durationMs, budgetUs, !rowQueue.isEmpty(), scheduler.getNowMs());
+        window.recordBatch(messageBytes, durationMs, budgetUs, hasQueuedRows(), scheduler.getNowMs());
     }
 
     void sendBatches() {
@@ -162,8 +168,20 @@ final class CopyScheduler {
         return next;
     }
 
+    private boolean hasQueuedRows() {
+        return !rowQueue.isEmpty() || !caughtUpQueue.isEmpty();
+    }
+
+    private CopySender takeNextRowSender() {
+        wasLastTurnCaughtUp = rowQueue.isEmpty() || (!wasLastTurnCaughtUp && !caughtUpQueue.isEmpty());
+        Iterator<CopySender> senders = (wasLastTurnCaughtUp ? caughtUpQueue : rowQueue).iterator();
+        CopySender next = senders.next();
+        senders.remove();
+        return next;
+    }
+
     private boolean canSendRows() {
-        return !rowQueue.isEmpty() && inFlightBytes < window.getByteCount();
+        return hasQueuedRows() && inFlightBytes < window.getByteCount();
     }
 
     private void sendRows() {
@@ -176,7 +194,7 @@ final class CopyScheduler {
         long startMs = scheduler.getNowMs();
         long limitBytes = inFlightBytes + MAX_BYTES_PER_GRANT;
         while (canSendRows() && inFlightBytes < limitBytes && scheduler.getNowMs() - startMs < MAX_MS_PER_TURN) {
-            Objects.requireNonNull(rowQueue.pollFirst()).takeTurn();
+            takeNextRowSender().takeTurn();
         }
         // A timer, unlike a deferred task, is certain to let new input in first.
         scheduler.schedule(0, sendTask::request);

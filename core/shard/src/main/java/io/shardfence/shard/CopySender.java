@@ -38,6 +38,9 @@ final class CopySender {
     /** The backlog with which a copy may be frozen, in pages. */
     private static final int MAX_BACKLOG_PAGES = 2;
 
+    /** After this many failures in a row, further attempts no longer count as progress. */
+    private static final int MAX_FAILED_BATCH_COUNT = 3;
+
     private static final int MIN_BATCH_BYTES = 4 << 10;
     private static final int MIN_TABLE_BYTES = 1 << 20;
     private static final int BATCHES_PER_DISK = 512;
@@ -69,6 +72,10 @@ final class CopySender {
     /** Why the recipient has not taken the latest request. */
     private CopyWaitReason recipientWait = CopyWaitReason.COPY_WAIT_REASON_NONE;
 
+    /** The batches of {@link #failedMoveId} that have failed since the recipient's cursor last advanced. */
+    private int failedBatchCount;
+
+    private long failedMoveId;
     private long acceptedByteCount;
     private long scannedByteCount;
     private long caughtUpMoveId;
@@ -147,6 +154,7 @@ final class CopySender {
                 .setWaitReason(reason)
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
+                        && !isFailing()
                         && (requests.isEmpty()
                                 ? !source.isComplete(cursor) || !copy.sendsChanges()
                                 : isScanningTables()));
@@ -241,6 +249,9 @@ final class CopySender {
             if (sent.request().getExporterNode() != 0) {
                 delegator.onFileRefused(sent.request().getExporterNode());
             }
+            if (CopyRequests.isTableScan(sent.request()) && recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE) {
+                recordFailedBatch();
+            }
             resumeAt(reply, sent.isProbe());
         }
         advanceCopy();
@@ -313,6 +324,15 @@ final class CopySender {
         return copy.getMoveId() != 0 && copy.getState() != CopyState.COPY_STATE_APPLIED;
     }
 
+    private void recordFailedBatch() {
+        failedBatchCount = failedMoveId == copy.getMoveId() ? failedBatchCount + 1 : 1;
+        failedMoveId = copy.getMoveId();
+    }
+
+    private boolean isFailing() {
+        return failedMoveId == copy.getMoveId() && failedBatchCount >= MAX_FAILED_BATCH_COUNT;
+    }
+
     private boolean isScanningTables() {
         return requests.anyMatch(sent -> CopyRequests.isTableScan(sent.request()));
     }
@@ -334,6 +354,8 @@ final class CopySender {
         if (!isActive() || recipientWait != CopyWaitReason.COPY_WAIT_REASON_NONE) {
             return isActive() ? recipientWait : CopyWaitReason.COPY_WAIT_REASON_NONE;
 
+        } else if (isFailing()) {
+            return CopyWaitReason.COPY_WAIT_REASON_BATCHES_FAILING;
         } else if (isDelayingWrites()) {
             return CopyWaitReason.COPY_WAIT_REASON_HOT_ROWS;
         } else if (!requests.isEmpty() || buildRelease != null || (cursor.getScanComplete() && isCaughtUp())) {
@@ -404,6 +426,9 @@ final class CopySender {
             buildRelease = null;
             if (batch == null) {
                 release.run();
+                if (exporterNode == 0) {
+                    recordFailedBatch();
+                }
                 retryTimeMs = server.getNowMs() + (exporterNode == 0 ? DISK_FULL_BACKOFF_MS : 0);
             } else {
                 cursor = batch.getTo();
@@ -522,6 +547,7 @@ final class CopySender {
         if (accepted.getScanComplete() && !acceptedCursor.getScanComplete()) {
             onReportChange.run();
         }
+        failedBatchCount = accepted.equals(acceptedCursor) ? failedBatchCount : 0;
         acceptedCursor = accepted;
         source.recordSent(accepted);
     }

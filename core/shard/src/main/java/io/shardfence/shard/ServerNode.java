@@ -51,6 +51,10 @@ public final class ServerNode implements Endpoint {
     /** Long enough for an acknowledgement to arrive through a relay. */
     private static final long COORDINATOR_SILENCE_TIMEOUT_MS = 4_000;
 
+    /** XFS refuses writes while it still reports a few free blocks. */
+    private static final long MAX_UNUSABLE_FREE_BYTES = 1 << 20;
+
+    private static final int CAPACITY_PER_UNUSABLE_BYTE = 1_024;
     private static final byte[] TOPOLOGY_KEY = {'t'};
 
     private final ServerContext server;
@@ -407,7 +411,10 @@ public final class ServerNode implements Endpoint {
     private boolean isStalled() {
         DiskUsage usage = server.store().getDiskUsage();
         return raftHost.isDiskHung()
-                || (usage.capacityBytes() > 0 && usage.freeBytes() == 0)
+                || (usage.capacityBytes() > 0
+                        && usage.freeBytes()
+                                <= Math.min(
+                                        MAX_UNUSABLE_FREE_BYTES, usage.capacityBytes() / CAPACITY_PER_UNUSABLE_BYTE))
                 || server.getNowMs() - coordinatorHeartbeatTimeMs >= COORDINATOR_SILENCE_TIMEOUT_MS;
     }
 

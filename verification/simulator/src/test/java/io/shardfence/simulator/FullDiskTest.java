@@ -52,14 +52,15 @@ class FullDiskTest {
         waitUntilRecovered(follower);
     }
 
-    @Test
-    void diskThatFillsAfterItsLastWriteIsRepairedUnderAHold() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void diskThatFillsAfterItsLastWriteIsRepairedUnderAHold(int freeBytes) {
         startCluster(4);
         SimulatedNode follower = overfillFollower("nearly full disk");
         cluster.getScheduler().runFor(70_000);
         assertThat(getReplicas(0)).isEqualTo(replicas);
 
-        follower.getDisk().setCapacity(follower.getDisk().getUsedByteCount());
+        follower.getDisk().setCapacity(follower.getDisk().getUsedByteCount() + freeBytes);
         cluster.getScheduler().runFor(55_000);
         assertThat(follower.isRunning()).isTrue();
 

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
+import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RaftMessage;
@@ -97,6 +100,22 @@ class StagedCopyTest {
             assertThat(runOperation(OPERATION_KIND_GET, index, ByteString.EMPTY).value())
                     .isEqualTo(VALUE);
         }
+    }
+
+    @Test
+    void moveWhoseFilesAlwaysFailSaysSoAndIsAborted() {
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> lane != Lane.TABLE;
+        cluster.getNetwork().addFilter(filter);
+        beginReshard();
+
+        simulation.waitUntil("the stalled move is aborted", () -> countHits(CoordinatorProbe.STALLED_MOVE_ABORTED) > 0);
+        while (!simulation.readJob("job").getWaitingFor().contains("repeatedly fails to export")) {
+            assertThat(countHits(CoordinatorProbe.STALLED_MOVE_ABORTED)).isEqualTo(1);
+            cluster.getScheduler().runFor(1_000);
+        }
+
+        cluster.getNetwork().removeFilter(filter);
+        waitForCommit();
     }
 
     @Test

@@ -57,6 +57,25 @@ class StatusTruthTest {
     }
 
     @Test
+    void leaderMayNotRestartWhileItsFollowersCannotReachEachOther() {
+        int leader = cluster.findCoordinatorLeader().orElseThrow().getId();
+        int follower = leader % 3 + 1;
+        cluster.getNetwork().blockLink(follower, follower % 3 + 1);
+        cluster.getScheduler().runFor(SETTLING_MS);
+
+        assertThat(checkRestart(leader).getOk()).isFalse();
+        assertThat(checkRestart(follower).getOk()).isTrue();
+        assertThat(checkHealth().getOk()).isFalse();
+        assertThat(simulation.readStatus().getProblemsList())
+                .extracting(GroupProblem::getReason)
+                .containsExactly("coordinator-" + (follower % 3 + 1) + " does not hear coordinator-" + follower);
+
+        cluster.getNetwork().unblockAllLinks();
+        cluster.getScheduler().runFor(SETTLING_MS);
+        assertThat(checkHealth().getOk()).isTrue();
+    }
+
+    @Test
     void replicaThatCannotCatchUpIsNotCounted() {
         cluster.getNetwork().addFilter((sender, receiver, lane, message) -> receiver != 6 || lane == Lane.CONTROL);
         runWrites();
@@ -265,5 +284,13 @@ class StatusTruthTest {
     private AdminReply runQuery(AdminRequest.Builder request) {
         return simulation.requireReply(
                 callback -> simulation.getOperator().sendRequest(request, OperatorClient.MAX_TIMEOUT_MS, callback));
+    }
+
+    private CheckReply checkRestart(int node) {
+        AdminRequest.Builder request = AdminRequest.newBuilder();
+        request.getCanRestartBuilder().setNode(cluster.getNode(node).getInfo().getName());
+        return simulation
+                .requireReply(callback -> simulation.getOperator().sendRequest(request, SETTLING_MS, callback))
+                .getCanRestart();
     }
 }

@@ -37,6 +37,11 @@ record GroupCondition(
     /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. */
     int getSpareCount() {
         int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
+        if (spareCount > 0
+                && hasCutLink()
+                && !listVoters().stream().allMatch(voter -> hasQuorumWithout(voter, listVoters()))) {
+            return 0;
+        }
         int rebuildingCount =
                 (int) members.stream().filter(GroupCondition::isRebuildingVoter).count();
         return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
@@ -44,6 +49,12 @@ record GroupCondition(
 
     boolean hasUnusableMember() {
         return !members.stream().allMatch(GroupCondition::isUsable);
+    }
+
+    /** Returns whether a usable voter does not hear another, so that they could not elect each other. */
+    boolean hasCutLink() {
+        return members.stream()
+                .anyMatch(member -> listUnheardVoters(member).findAny().isPresent());
     }
 
     List<Integer> listVoters() {
@@ -75,12 +86,15 @@ record GroupCondition(
         List<String> reasons = new ArrayList<>();
         if (!isAvailable()) {
             reasons.add(isServing() ? "too few replicas can acknowledge a write" : outage);
-        } else if (!hasUnusableMember()) {
+        } else if (!hasUnusableMember() && !hasCutLink()) {
             reasons.add(members.size() == 1 ? "it has only 1 replica" : "it has only " + members.size() + " replicas");
         }
         members.stream()
                 .filter(member -> !isUsable(member))
                 .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member)));
+        members.forEach(member -> listUnheardVoters(member)
+                .forEach(other ->
+                        reasons.add(nodeNames.apply(member.getNode()) + " does not hear " + nodeNames.apply(other))));
         Severity severity = !isAvailable()
                 ? Severity.SEVERITY_UNAVAILABLE
                 : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
@@ -93,13 +107,30 @@ record GroupCondition(
 
     /** A node that is not yet a voter counts, because it is promoted only once it is usable. */
     private boolean hasQuorumWithout(int node, List<Integer> futureVoters) {
-        long usableCount = futureVoters.stream()
+        List<Integer> usable = futureVoters.stream()
                 .filter(voter -> voter != node
                         && members.stream()
                                 .noneMatch(
                                         member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
-                .count();
-        return usableCount >= Groups.getQuorumSize(futureVoters.size());
+                .toList();
+        return usable.stream()
+                .anyMatch(candidate -> usable.stream()
+                                .filter(voter -> hearsVoter(candidate, voter) && hearsVoter(voter, candidate))
+                                .count()
+                        >= Groups.getQuorumSize(futureVoters.size()));
+    }
+
+    private boolean hearsVoter(int node, int voter) {
+        return members.stream()
+                .noneMatch(member -> member.getNode() == node
+                        && member.getSuspectedMembersList().contains(voter));
+    }
+
+    private Stream<Integer> listUnheardVoters(MemberHealth member) {
+        return member.getVoter() && isUsable(member)
+                ? member.getSuspectedMembersList().stream()
+                        .filter(node -> members.stream().anyMatch(other -> other.getNode() == node && isUsable(other)))
+                : Stream.empty();
     }
 
     /** Returns whether the member acknowledges writes while it receives a snapshot. */

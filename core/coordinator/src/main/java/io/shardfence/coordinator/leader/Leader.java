@@ -53,7 +53,7 @@ public final class Leader implements StateListener {
     private boolean closed;
 
     /** The replica must have applied an entry of the term, so that its state includes every earlier decision. */
-    public Leader(LeaderContext context, HealthProber prober) {
+    public Leader(LeaderContext context, HealthProber prober, OperationRates operationRates) {
         this.context = context;
         proposer = new Proposer(context);
         directives = new DirectiveSender(context);
@@ -74,7 +74,7 @@ public final class Leader implements StateListener {
         rollbackDetector = new RollbackDetector(context, proposer);
         ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);
         balancer = new Balancer(context, opener, loads, keptCopies, chunkRepair);
-        operationRates = new OperationRates(context);
+        this.operationRates = operationRates;
         hotChunkMover = new HotChunkMover(context, opener, loads, operationRates);
         topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates);
         splitter = new ChunkSplitter(context, proposer, operationRates);
@@ -109,6 +109,7 @@ public final class Leader implements StateListener {
     }
 
     public void start() {
+        operationRates.onFollowerTick(context.state());
         context.state().setListener(this);
         proposer.submitAction(CoordinatorAction.newBuilder()
                 .setBeginTerm(BeginTerm.newBuilder().setLeaderNode(context.env().nodeId())));
@@ -287,7 +288,7 @@ public final class Leader implements StateListener {
 
     private void advancePlacement() {
         if (!closed) {
-            operationRates.onTick();
+            operationRates.onTick(context.state());
             topologyDriver.onTick();
             replicaProgress.onTick();
             removals.onTick();

@@ -1,5 +1,8 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.monitor.ShardReports;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.ShardInfo;
 import java.util.LinkedHashMap;
@@ -7,8 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The shards' reads and writes over the latest whole period. Only a rate that lasted for all of it moves anything. */
-final class OperationRates {
+/**
+ * The shards' reads and writes over the latest whole period. Only a rate that lasted for all of it moves anything.
+ * Followers measure too, because a term may be shorter than a period.
+ */
+public final class OperationRates {
     static final long PERIOD_MS = 15_000;
 
     /** A shard below this rate counts as ordinary, however idle the others are. */
@@ -19,12 +25,15 @@ final class OperationRates {
     /** The factor by which a shard's rate must differ from its recorded weight before that changes. */
     private static final double MIN_WEIGHT_DRIFT = 1.75;
 
-    private final LeaderContext context;
+    private final Scheduler scheduler;
+    private final ShardReports reports;
     private Map<Integer, ShardRate> finishedRates = Map.of();
     private Map<Integer, ShardRate> runningRates = new LinkedHashMap<>();
     private long ordinaryRate = MIN_ORDINARY_RATE;
     private long periodEndMs;
     private long nextSampleMs;
+    private long mapVersion;
+    private int chunkCount;
 
     /** The lowest and highest operations a second, and the lowest of each chunk that was always among the hottest. */
     record ShardRate(long minRate, long maxRate, Map<Integer, Long> minRatesByChunk) {
@@ -38,8 +47,9 @@ final class OperationRates {
         }
     }
 
-    OperationRates(LeaderContext context) {
-        this.context = context;
+    public OperationRates(Scheduler scheduler, ShardReports reports) {
+        this.scheduler = scheduler;
+        this.reports = reports;
         restart();
     }
 
@@ -47,21 +57,32 @@ final class OperationRates {
     void restart() {
         finishedRates = Map.of();
         runningRates.clear();
-        nextSampleMs = context.getNowMs();
-        periodEndMs = context.getNowMs() + PERIOD_MS;
+        nextSampleMs = scheduler.getNowMs();
+        periodEndMs = scheduler.getNowMs() + PERIOD_MS;
     }
 
-    void onTick() {
-        if (context.getNowMs() < nextSampleMs) {
+    /** A follower does not know which moves separate hot chunks, so each outdates its measurements. */
+    public void onFollowerTick(ClusterState state) {
+        if (state.getMapVersion() != mapVersion
+                || state.getTopology().getChunkCount() != chunkCount
+                || state.copies.hasBalancerCopy()) {
+            restart();
+        }
+        onTick(state);
+    }
+
+    void onTick(ClusterState state) {
+        mapVersion = state.getMapVersion();
+        chunkCount = state.getTopology().getChunkCount();
+        if (scheduler.getNowMs() < nextSampleMs) {
             return;
         }
-        nextSampleMs = context.getNowMs() + SAMPLE_INTERVAL_MS;
-        context.state()
-                .membership
+        nextSampleMs = scheduler.getNowMs() + SAMPLE_INTERVAL_MS;
+        state.membership
                 .getActiveShards()
                 .forEach(shard -> runningRates.merge(shard, takeSample(shard), ShardRate::mergeSample));
-        if (context.getNowMs() >= periodEndMs) {
-            periodEndMs = context.getNowMs() + PERIOD_MS;
+        if (scheduler.getNowMs() >= periodEndMs) {
+            periodEndMs = scheduler.getNowMs() + PERIOD_MS;
             finishedRates = runningRates;
             runningRates = new LinkedHashMap<>();
             ordinaryRate = Math.max(MIN_ORDINARY_RATE, (long) finishedRates.values().stream()
@@ -97,10 +118,10 @@ final class OperationRates {
     }
 
     private ShardRate takeSample(int shard) {
-        if (context.reports().getLeaderNode(shard) == 0) {
+        if (reports.getLeaderNode(shard) == 0) {
             return ShardRate.IDLE;
         }
-        ChunkSizes report = context.reports().getChunkSizes(shard);
+        ChunkSizes report = reports.getChunkSizes(shard);
         Map<Integer, Long> chunkRates = new TreeMap<>();
         report.getHottestChunksList()
                 .forEach(activity -> chunkRates.put(activity.getChunk(), activity.getOperationsPerSecond()));

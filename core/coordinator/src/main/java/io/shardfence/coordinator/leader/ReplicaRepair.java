@@ -29,9 +29,6 @@ final class ReplicaRepair {
     /** Sizes and room are no part of the inputs, so a plan that leaves anything to do is made again after this time. */
     private static final long PLAN_LIFETIME_MS = 1_000;
 
-    /** Optional moves wait until a new server has run for this long, so that one plan covers the changes that come together. */
-    private static final long SETTLING_MS = 3_000;
-
     /** A server that keeps restarting, or a long repair timeout, postpones optional moves for no longer. */
     private static final long MAX_SETTLING_WAIT_MS = 90_000;
 
@@ -278,8 +275,9 @@ final class ReplicaRepair {
         return context.state().getTopology().getNodesList().stream()
                 .filter(node ->
                         node.getRole() == NodeRole.NODE_ROLE_SERVER && !ServerStates.isInMaintenance(context, node))
+                .filter(node -> context.liveness().getUnsteadyMs(node.getId()) < MAX_SETTLING_WAIT_MS)
                 .filter(node -> context.liveness().isWorking(node.getId())
-                        ? context.liveness().getAliveMs(node.getId()) < SETTLING_MS
+                        ? !context.liveness().isSteady(node.getId())
                         : context.liveness().getSilentMs(node.getId())
                                 < Math.min(
                                         MAX_SETTLING_WAIT_MS,

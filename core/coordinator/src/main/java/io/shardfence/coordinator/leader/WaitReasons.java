@@ -32,6 +32,8 @@ final class WaitReasons {
                     case COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT -> explainAbsentMember(recipient);
                     case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> "disk space on shard " + recipient;
 
+                    case COPY_WAIT_REASON_BATCHES_FAILING ->
+                        "rows that shard " + donor + " repeatedly fails to export, or shard " + recipient + " to fetch";
                     case COPY_WAIT_REASON_HOT_ROWS ->
                         "rows of shard " + donor
                                 + " that change faster than they are copied; their writes are being slowed";
@@ -66,7 +68,9 @@ final class WaitReasons {
     private static int getSeverity(CopyWaitReason reason) {
         return switch (reason) {
             case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> 4;
-            case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE, COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT -> 3;
+            case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE,
+                    COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT,
+                    COPY_WAIT_REASON_BATCHES_FAILING -> 3;
             case COPY_WAIT_REASON_HOT_ROWS -> 2;
             case COPY_WAIT_REASON_THROTTLED -> 1;
             default -> 0;

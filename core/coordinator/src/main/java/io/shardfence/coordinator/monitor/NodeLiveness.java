@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The heartbeats of servers and coordinators. Followers keep them too, so a node's silence is timed across terms and restarts. */
 public final class NodeLiveness {
     public static final long HEARTBEAT_INTERVAL_MS = 500;
+    /** A node is steady once it has run for this long. */
+    private static final long STEADY_AFTER_MS = 3_000;
+
     private static final long MAX_HEARTBEAT_AGE_MS = 2_000;
 
     private final Scheduler scheduler;
@@ -39,11 +42,13 @@ public final class NodeLiveness {
         long receivedMs;
         long aliveSinceMs;
         long silentMs;
+        long lastSteadyMs;
         boolean disconnected;
         /** This process has seen the node work, and so has timed all of its present silence. */
         boolean hasWorked;
 
-        Entry(NodeInfo node) {
+        Entry(NodeInfo node, long nowMs) {
+            lastSteadyMs = nowMs;
             this.node = node;
         }
     }
@@ -57,7 +62,7 @@ public final class NodeLiveness {
         IntSet ids = new IntLinkedOpenHashSet();
         for (NodeInfo node : nodes) {
             ids.add(node.getId());
-            entries.putIfAbsent(node.getId(), new Entry(node));
+            entries.putIfAbsent(node.getId(), new Entry(node, scheduler.getNowMs()));
         }
         entries.keySet().retainAll(ids);
     }
@@ -70,6 +75,7 @@ public final class NodeLiveness {
             entry.receivedMs = scheduler.getNowMs();
             entry.silentMs = heartbeat.getStalled() ? entry.silentMs : 0;
             entry.disconnected = false;
+            entry.lastSteadyMs = isSteady(node) ? scheduler.getNowMs() : entry.lastSteadyMs;
             entry.hasWorked |= !heartbeat.getStalled();
             heartbeat.getSilentServersList().forEach(this::adoptSilence);
             heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
@@ -137,10 +143,16 @@ public final class NodeLiveness {
         return entry == null || entry.heartbeat == null ? DiskReport.getDefaultInstance() : entry.heartbeat.getDisk();
     }
 
-    /** Returns for how long the heartbeats of {@code node} have arrived without a gap. */
-    public long getAliveMs(int node) {
+    /** Returns whether {@code node} works, and its heartbeats have arrived without a gap for {@link #STEADY_AFTER_MS}. */
+    public boolean isSteady(int node) {
         Entry entry = entries.get(node);
-        return entry != null && isAlive(entry) ? scheduler.getNowMs() - entry.aliveSinceMs : 0;
+        return entry != null && isWorking(entry) && scheduler.getNowMs() - entry.aliveSinceMs >= STEADY_AFTER_MS;
+    }
+
+    /** Returns the time since the last heartbeat at which {@link #isSteady} held, or since this process learned of {@code node}. */
+    public long getUnsteadyMs(int node) {
+        Entry entry = entries.get(node);
+        return entry == null ? 0 : scheduler.getNowMs() - entry.lastSteadyMs;
     }
 
     /** Returns for how long {@link #isWorking} has been false. */

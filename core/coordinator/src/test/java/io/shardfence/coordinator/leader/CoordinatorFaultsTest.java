@@ -4,10 +4,13 @@ import static io.shardfence.coordinator.fixture.FullClusters.FIRST_SERVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.FullClusters;
 import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.StatusReply;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,6 +104,23 @@ class CoordinatorFaultsTest {
 
         crashLeadersFor(20_000);
         assertThat(cluster.getView().getHolds()).isEmpty();
+    }
+
+    @Test
+    void restartingServerPostponesOptionalMovesOnlyBrieflyAcrossTerms() {
+        CoordinatorCluster large = FullClusters.createCluster(6, 12, 1, 0.3);
+        large.runSuccessfully(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(10, NodeRole.NODE_ROLE_SERVER))));
+
+        for (int restartCount = 0; restartCount < 36; restartCount++) {
+            large.shards.deadServers.add(FIRST_SERVER);
+            large.scheduler.runFor(2_600);
+            large.shards.deadServers.clear();
+            large.stepDown();
+            large.scheduler.runFor(600);
+        }
+
+        assertThat(large.countReplicas(10)).isPositive();
     }
 
     /** Returns the time before the stop. */

@@ -67,6 +67,20 @@ class LoadBalancingTest {
     }
 
     @Test
+    void hotChunksAreSeparatedWithALeaderChangeEveryThreeSeconds() {
+        List<Integer> chunks = List.of(0, 1, 2, 3);
+        chunks.forEach(chunk -> cluster.shards.operationRatesByChunk.put(chunk, HOT_RATE));
+
+        for (long elapsedMs = 0; elapsedMs < 2 * SETTLING_MS; elapsedMs += 3_000) {
+            cluster.stepDown();
+            cluster.scheduler.runFor(3_000);
+        }
+
+        assertThat(chunks).map(this::getLeaderOfChunk).doesNotHaveDuplicates();
+        assertThat(cluster.getView().getMovesCommitted()).isBetween(3L, 6L);
+    }
+
+    @Test
     void shortBurstChangesNothing() {
         long expectedVersion = cluster.getView().getTopology().getVersion();
 

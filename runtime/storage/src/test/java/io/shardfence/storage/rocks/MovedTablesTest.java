@@ -42,6 +42,23 @@ class MovedTablesTest {
     }
 
     @Test
+    void smallCopiesKeepFewFilesOpenBeforeTheyAreMerged() {
+        int copyCount = 160;
+        try (StoreDriver driver = new StoreDriver(
+                directory,
+                (path, executor) ->
+                        SmallStores.openWithEndlessMoves(path, executor, () -> SmallStores.CAPACITY_BYTES))) {
+            int initialCount = ProcessCounters.countOpenFiles();
+            for (int copyId = 0; copyId < copyCount; copyId++) {
+                driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, 50);
+            }
+            driver.pollUntil(() -> driver.listTableFiles().size() >= copyCount);
+
+            assertThat(ProcessCounters.countOpenFiles() - initialCount).isLessThan(copyCount / 2);
+        }
+    }
+
+    @Test
     void abortedCopyIsUnlinkedAndNoFileIsRewritten() {
         try (StoreDriver driver = new StoreDriver(directory, SmallStores::open)) {
             driver.loadRows(0, 2 * FILE_ROW_COUNT);

@@ -1,0 +1,37 @@
+# Suspicions about the coordinator, moves and status
+
+Models raised these by reading the code and the manual. Another model gave the verdicts.
+
+## Fixed
+
+| Suspicion | Fix | Test |
+|---|---|---|
+| A scan or export that always fails counts as progress | After three failed batches in a row the donor reports that as the reason, and no longer as a queue. The move is aborted after 10 s, and tried again. | `StagedCopyTest.moveWhoseFilesAlwaysFailSaysSoAndIsAborted` |
+| A paused replica move hides a zone's majority | The warning uses the present voters while a move is paused. | `ReplicaRepairTest.pausedMoveDoesNotHideTheMajorityOfAZone` |
+| The 15 s that make a shard hot restart with each term | Followers measure too. A new leader still forgets which hot chunks were separated, so the balancer may rejoin two, which are then separated again. | `LoadBalancingTest.hotChunksAreSeparatedWithALeaderChangeEveryThreeSeconds` |
+| The 90 s for an unsettled server restart with each term | Each coordinator also times each server. A restart of the coordinator still resets that, which only postpones optional moves. | `CoordinatorFaultsTest.restartingServerPostponesOptionalMovesOnlyBrieflyAcrossTerms` |
+| Two rules that fit only separately pass a drain's check | See [misc-1](bug-misc-1.md). | |
+
+## Not fixed
+
+All by reading, unless a test is named.
+
+| Suspicion | Verdict |
+|---|---|
+| Moves were in flight for 182 s on one-core servers | Not reproduced; it needs those machines. A server sends its oldest copies first, so the age of an open move is its queue divided by the rate: at 9 MiB/s, 26 chunks of 64 MiB take over 180 s. That fits without a hang. [core-4](bug-core-4.md) was a real one in the same queue, but needs a reshard. The checker's limit is unchanged. |
+| Frozen chunks refuse requests without bound while the coordinators have no quorum | It cannot be fixed in this design. The donor cannot tell whether the commit is in the log and the recipient already serves, so a timeout would allow two owners. `guarantees.md` now lists it. The one run without faults, at a load average of 319, was [not reproduced](audit.md). |
+| A server that hears the coordinators but no other server is not repaired | True, and not attempted. Its shards show it as unreachable, and `health` fails. Only the coordinator could tell it from a survivor of dead peers, and once it had no replica nothing would show its fault, so it would be given replicas again. |
+| An idle server's hung disk is not repaired | It shows at the next write, and `health` writes to every group. |
+| The page showed a healthy removal as degraded, and a rebuild with more bytes than its total | Both were fixed before. `ReplicaStatusTest.removalOfAHealthyServerIsNeverAProblem` covers the first. `NodeRemovals` derives the bytes done from the total, and `RebuildText` stops at 99%. |
+| [stalls-4](bug-stalls-4.md) remains for a donor with one replica | Then both shards have one server, and rows have no other path. Relaying them through a third server would be a new protocol. The job names the pair. |
+| [stalls-5](bug-stalls-5.md) remains if the donor's leaders keep restarting | True while a pass over the changed keys outlasts every leader's process. The fix is an index of changes by number, which costs each write a record and needs a new format. Not attempted. |
+
+## Contradictions in the manual
+
+| Topic | Which side was right |
+|---|---|
+| Whether a repair has a forecast | It has: `ReplicaStatusTest.repairEndsAtItsForecastTime`. |
+| The latency budget | It applies to each queue. |
+| Whether moves and jobs always finish | A cut link between leaders no longer stops them. The promise now names its two limits: room, and a link between the two shards. |
+| What goes on under a hold | Every repair, including the removal of a dead server and the rebuild of a damaged replica. |
+| The fault table's 10 s and exit on a corrupt log | Both are of 0.2.0, and the cells now say so. The table was not measured again. |
