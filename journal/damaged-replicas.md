@@ -29,7 +29,7 @@ which is what makes `status` complete.
 Reading the data directories offline would work without servers, but they are on three machines, and the acknowledged writes since the last flush are only in a log whose commit index is not stored.
 The running replicas have applied those, so `salvage` asks them. The store reports damage by file, but returns the rows before the bad block, and a seek behind the block works. The client fills each gap
 from another replica, and only if all fail does it search for the gap's end, by doubling and halving a step over the positions. With the same block damaged on all three, fewer than 10 rows of 2,000 are lost.
-Rows of one `{tag}` share a position, so there the rest of the tag is lost.
+Rows of one `{tag}` share a position, so there the rest of the tag was lost, until 0.6.0 searched the keys too.
 
 ## Level 0
 

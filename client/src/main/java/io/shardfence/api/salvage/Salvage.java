@@ -1,6 +1,8 @@
 package io.shardfence.api.salvage;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.httpapi.RowLineWriter;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.PositionRange;
 import io.shardfence.protocol.wire.Row;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Salvage {
     /** About one block, so that few rows come from an older replica. */
     private static final int FALLBACK_PAGE_BYTES = 16 << 10;
+
+    /** If no page from this key on is readable, the damage is taken to cover the rest of its position. */
+    private static final ByteString HIGH_KEY = ByteString.fromHex("ff".repeat(8));
 
     private final List<ReplicaReader> replicas;
     private final Predicate<SalvagePage> isOlderPage;
@@ -74,7 +79,37 @@ public final class Salvage {
         }
         long lastLostPosition = findLastLostPosition(cursor.getPosition(), findExtentBoundary(cursor, rangeEnd));
         addRange(lostRanges, cursor.getPosition(), lastLostPosition);
-        return findCursorAfter(lastLostPosition);
+        ByteString lostKey = lastLostPosition == cursor.getPosition() ? cursor.getKey() : ByteString.EMPTY;
+        return isReadable(lastLostPosition, lostKey, HIGH_KEY)
+                ? findReadableKey(lastLostPosition, lostKey)
+                : findCursorAfter(lastLostPosition);
+    }
+
+    /** The rows of one {@code {tag}} share a position. This builds the last unreadable key in it, by a binary search for each byte. */
+    private @Nullable RowCursor findReadableKey(long position, ByteString lostKey) {
+        for (ByteString prefix = ByteString.EMPTY; prefix.size() <= Limits.MAX_KEY_BYTES; ) {
+            int lastLostByte = -1;
+            for (int step = 1 << Byte.SIZE; step > 0; step /= 2) {
+                int value = lastLostByte + step;
+                if (value <= 0xff && !isReadable(position, lostKey, appendByte(prefix, value))) {
+                    lastLostByte = value;
+                }
+            }
+            if (lastLostByte < 0) {
+                return createCursor(position, appendByte(prefix, 0));
+            }
+            prefix = appendByte(prefix, lastLostByte);
+        }
+        return findCursorAfter(position);
+    }
+
+    private boolean isReadable(long position, ByteString lostKey, ByteString key) {
+        return ByteString.unsignedLexicographicalComparator().compare(key, lostKey) > 0
+                && findIntactPage(createCursor(position, key)).isPresent();
+    }
+
+    private static ByteString appendByte(ByteString prefix, int value) {
+        return prefix.concat(ByteString.copyFrom(new byte[] {(byte) value}));
     }
 
     /** Returns the last position, up to {@code rangeEnd}, before an extent of some replica begins or has ended. */
@@ -162,6 +197,10 @@ public final class Salvage {
 
     private static RowCursor createCursor(long position) {
         return RowCursor.newBuilder().setPosition(position).build();
+    }
+
+    private static RowCursor createCursor(long position, ByteString key) {
+        return RowCursor.newBuilder().setPosition(position).setKey(key).build();
     }
 
     private static long getMinimum(long position, long otherPosition) {

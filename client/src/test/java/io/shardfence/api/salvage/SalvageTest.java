@@ -1,5 +1,6 @@
 package io.shardfence.api.salvage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +9,7 @@ import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.PositionRange;
 import io.shardfence.protocol.wire.RaftBranch;
+import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvagePage;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import java.io.IOException;
@@ -133,6 +135,35 @@ class SalvageTest {
                 .singleElement()
                 .asString()
                 .contains("different histories");
+    }
+
+    @Test
+    void rowsOfATagBehindADamagedBlockAreSaved() throws Exception {
+        List<String> keys =
+                IntStream.range(100, 200).mapToObj(index -> "{tag}" + index).toList();
+        long position = Positions.hashKey(ByteString.copyFromUtf8("{tag}"));
+        ReplicaReader replica = request -> {
+            ShardQueryReply.Builder reply = ShardQueryReply.newBuilder()
+                    .setSalvage(createIndexes(9, 9).setFirstPosition(0).setLastPosition(-1));
+            RowCursor from = request.getFrom();
+            keys.stream()
+                    .filter(key -> key.compareTo(from.getKey().toString(ISO_8859_1)) >= 0)
+                    .findFirst()
+                    .ifPresent(key -> {
+                        if (key.startsWith("{tag}13")) {
+                            reply.getSalvageBuilder().setDamaged(true);
+                        } else {
+                            reply.addRowsBuilder().setKey(ByteString.copyFromUtf8(key));
+                            reply.getNextBuilder().setPosition(position).setKey(ByteString.copyFromUtf8(key + '\0'));
+                        }
+                    });
+            return CompletableFuture.completedFuture(reply.build());
+        };
+
+        Salvage salvage = salvageRange(createRange(position, position), replica);
+
+        assertThat(salvage.getRowCount()).isEqualTo(90);
+        assertThat(salvage.getLostRanges()).containsExactly(createRange(position, position));
     }
 
     private static SalvagePage.Builder createBranched(long appliedIndex, long branchIndex) {
