@@ -66,6 +66,12 @@ enum Bounds {
             TABLES, "fileCount = 1; missedFileCount = 1; diskLossCount = 2; commitsAtOnce = false; mayAbort = true"),
     SILENT_RECIPIENT(TABLES, "missedFileCount = 1; silenceCount = 1; writeCount = 1; compactsLog = true"),
     FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1"),
+    UNCOMMITTED_MISSED_FILES(TABLES, "missedFileCount = 2; commitsAtOnce = false"),
+    UNCOMMITTED_REPLAYED_FILES(TABLES, "fileCount = 1; missedFileCount = 1; crashCount = 1; commitsAtOnce = false"),
+    UNCOMMITTED_LOST_DISKS(TABLES, "fileCount = 1; missedFileCount = 2; diskLossCount = 2; commitsAtOnce = false"),
+    UNCOMMITTED_SILENT_RECIPIENT(
+            TABLES, "missedFileCount = 1; silenceCount = 1; writeCount = 1; compactsLog = true; commitsAtOnce = false"),
+    UNCOMMITTED_FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1; commitsAtOnce = false"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
