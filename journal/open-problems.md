@@ -8,12 +8,10 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Id | Fault |
 |---|---|
 | volumes-3 | In the same state `recover --trust-disks` exits 0, and the shard stays down. By reading, a diverged replica yields only after a commit without it. |
-| consensus-8, remainder | Beside a second wrong disk, the last second of writes before a store's damage is no floor, and can be lost. |
 | core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. |
 | Volumes | A snapshot of a replica that is in a rebuild can leave its restored group waiting. |
 | volumes-2 | A Java client that outlives a restore of volumes keeps its newer routes. A third of its writes failed until it was recreated. By reading, it may also apply a retry twice. |
-| core-2 | A hung sync of the state store stalls a shard while `health` exits 0. By reading, a leader does not hand over for `StateFlusher.isHung`. |
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |
 | Copies | By reading: an export request names a bare index, which a diverged follower could match. stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
 
@@ -21,7 +19,6 @@ An independent review of the changed tests left these to restore:
 
 - A leader that contradicted a committed entry used to fail every test. The replica now rebuilds itself, and only the seeded runs check for that. Scripted tests and the black-box check should too.
 - The case of clients-8 cuts a follower's link if its preferred leader is late.
-- Most bounds of `tables.pml` merge confirmation and commit. Five passed once without that, and should be added.
 
 ## Faults
 

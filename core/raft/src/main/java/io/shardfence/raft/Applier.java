@@ -261,7 +261,10 @@ final class Applier {
     }
 
     private boolean isPausedForLong() {
-        return !hasUsableState() || reader.isHung() || (paused && host.getNowMs() - pauseStartMs >= MAX_PAUSE_MS);
+        return !hasUsableState()
+                || reader.isHung()
+                || (appliedIndex < group.state.commitIndex && host.flusher.isStalledForLong())
+                || (paused && host.getNowMs() - pauseStartMs >= MAX_PAUSE_MS);
     }
 
     private boolean hasBacklog() {

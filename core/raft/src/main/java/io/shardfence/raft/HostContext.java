@@ -120,6 +120,11 @@ final class HostContext {
         return syncer.isDiskHung() || reads.isHung();
     }
 
+    /** Unlike {@link #isDiskHung} it bars no election, because slow compaction can delay the flushes of all replicas. */
+    boolean isDiskOrFlushHung() {
+        return isDiskHung() || flusher.isHung();
+    }
+
     void hitProbe(RaftProbe probe) {
         environment.tracer().hitProbe(probe);
     }

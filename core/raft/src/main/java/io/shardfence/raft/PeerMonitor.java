@@ -64,7 +64,7 @@ final class PeerMonitor {
     }
 
     boolean isDiskHung(int node) {
-        return node == host.nodeId ? host.isDiskHung() : getPeer(node).diskHung;
+        return node == host.nodeId ? host.isDiskOrFlushHung() : getPeer(node).diskHung;
     }
 
     boolean declinesLeadership(int node) {
@@ -213,7 +213,7 @@ final class PeerMonitor {
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
-                .setDiskHung(host.isDiskHung())
+                .setDiskHung(host.isDiskOrFlushHung())
                 .setDeclinesLeadership(host.declinesLeadership());
         if (peer.alive) {
             heartbeat.addAllSuspectedPeers(suspectedPeers);

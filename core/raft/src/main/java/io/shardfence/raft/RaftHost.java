@@ -235,7 +235,7 @@ public final class RaftHost {
 
     /** Includes flushes, which are the only writes of a process without replicas. */
     public boolean isDiskHung() {
-        return host.isDiskHung() || host.flusher.isHung();
+        return host.isDiskOrFlushHung();
     }
 
     public SlowResource getSlowResource() {

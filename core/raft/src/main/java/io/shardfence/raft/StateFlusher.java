@@ -17,6 +17,9 @@ final class StateFlusher {
     /** A healthy flush may wait for compaction. */
     private static final long FLUSH_HANG_TIMEOUT_MS = 10_000;
 
+    /** Compaction that is behind only throttles, which interrupts a stall much sooner. */
+    private static final long LONG_STALL_MS = 3_000;
+
     private static final long COALESCING_DELAY_MS = 750;
 
     private final HostContext host;
@@ -29,9 +32,11 @@ final class StateFlusher {
     private long batchDueTimeMs;
     private long flushDueTimeMs;
     private long flushStartTimeMs;
+    private long lastProgressMs;
 
     StateFlusher(HostContext host) {
         this.host = host;
+        lastProgressMs = host.getNowMs();
     }
 
     void scheduleNextFlush() {
@@ -46,6 +51,7 @@ final class StateFlusher {
     void recordApplied(RaftGroup group, long byteCount) {
         changedGroups.add(group);
         appliedBytes += byteCount;
+        lastProgressMs = host.getNowMs();
         unflushed = true;
     }
 
@@ -69,7 +75,15 @@ final class StateFlusher {
         return running && host.getNowMs() - flushStartTimeMs >= FLUSH_HANG_TIMEOUT_MS;
     }
 
+    /** Returns whether the store has taken no entry for long, as when one of its syncs hangs although the log's do not. */
+    boolean isStalledForLong() {
+        return host.getNowMs() - lastProgressMs >= LONG_STALL_MS && host.stateStore.isWriteStalled();
+    }
+
     void onTick() {
+        if (!host.stateStore.isWriteStalled()) {
+            lastProgressMs = host.getNowMs();
+        }
         boolean uncommitted = host.stateStore.getUncommittedByteCount() > 0;
         if (host.getNowMs() >= flushDueTimeMs && (unflushed || uncommitted)) {
             request();

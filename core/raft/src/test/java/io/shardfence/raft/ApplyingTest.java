@@ -2,7 +2,12 @@ package io.shardfence.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplyingTest {
     private final TestCluster cluster = TestCluster.createFormed(3);
@@ -30,6 +35,44 @@ class ApplyingTest {
         cluster.getMachine(1).proposeCommand(16);
 
         assertThat(cluster.waitForLeaderOtherThan(1).id).isEqualTo(3);
+    }
+
+    @Test
+    void leaderWhoseStateStoreTakesNoWritesHandsOver() {
+        cluster.getNode(1).disk.setWriteStalled(true);
+        cluster.getMachine(1).proposeCommand(16);
+
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(cluster.waitForLeader().id).isNotEqualTo(1);
+        cluster.commitCommands(1);
+    }
+
+    @Test
+    void leaderStaysIfNoStateStoreTakesWrites() {
+        List.of(1, 2, 3).forEach(node -> cluster.getNode(node).disk.setWriteStalled(true));
+        cluster.getMachine(1).proposeCommand(16);
+
+        cluster.scheduler.runFor(30_000);
+
+        assertThat(cluster.getElectionCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void replicaWhoseFlushHangsIsNotUsable(int node) {
+        cluster.getNode(node).disk.setFlushHung(true);
+        cluster.commitCommands(1);
+
+        cluster.scheduler.runFor(30_000);
+
+        assertThat(cluster.getReplica(1).describeMembers())
+                .filteredOn(member -> member.getState() == ReplicaState.REPLICA_STATE_DISK_HUNG)
+                .map(MemberHealth::getNode)
+                .containsExactly(node);
+        cluster.getNode(node).disk.setFlushHung(false);
+        cluster.waitUntil(() -> cluster.getReplica(1).describeMembers().stream()
+                .allMatch(member -> member.getState() == ReplicaState.REPLICA_STATE_USABLE));
     }
 
     @Test

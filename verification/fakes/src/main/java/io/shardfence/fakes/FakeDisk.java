@@ -50,6 +50,7 @@ public final class FakeDisk {
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
     private boolean writeStalled;
+    private boolean flushHung;
     private boolean corrupt;
     private boolean blockingReadsIgnoreDamage;
 
@@ -124,6 +125,11 @@ public final class FakeDisk {
     /** As {@link #stall}, for uncached reads alone. */
     public Runnable stallReads(long durationMs) {
         return addStall(activeReadStalls, durationMs);
+    }
+
+    /** Holds the state store's flushes, while the log's syncs go on. */
+    public void setFlushHung(boolean flushHung) {
+        this.flushHung = flushHung;
     }
 
     private Runnable addStall(List<Object> stalls, long durationMs) {
@@ -343,6 +349,8 @@ public final class FakeDisk {
         scheduleCompletion(process, SYNCS_PER_FLUSH, () -> {
             if (space.isFull()) {
                 probeListener.accept(DiskProbe.FLUSH_WITHOUT_SPACE);
+            }
+            if (space.isFull() || flushHung) {
                 process.schedule(FLUSH_RETRY_INTERVAL_MS, () -> scheduleFlush(process, completion));
             } else {
                 completion.run();
