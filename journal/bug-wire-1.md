@@ -9,4 +9,14 @@ When the link healed, 20 of 20 acknowledged writes were undone. Version 0.5.0 do
 Cancelling every write at the end of the input would break such scripts, and still not be enough. TCP may deliver the FIN a round trip after the retransmitted command, and until
 then the command is that of a live client. RESP has no request id or time, and no challenge that a stock client answers.
 
+**Checked again** by another model, after [wire-2](bug-wire-2.md) was fixed. The argument holds for the bytes of RESP. It leaves out what TCP itself shows, which is not enough either:
+
+| Signal | Why it is no fix |
+|---|---|
+| A closed socket answers a byte with a reset, and an open one acknowledges it | RESP has no byte to send before the result. Clients do not reliably discard urgent bytes, a proxy acknowledges for a closed client, and a client that gives up by a half-close acknowledges too. |
+| A keepalive probe, which needs no byte | A closed socket that still has data to send acknowledges it like an open one. |
+| TCP timestamps | A retransmission carries the time of the retransmission, and the receiver's kernel does not pass it on. |
+
+This is by reasoning; none was built. Redis itself has the same case. The Java client does not, because it confirms its own writes.
+
 **Test.** The expected failure `verification/regressions/cases/wire_1.py`.

@@ -9,6 +9,7 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.Credentials;
 import java.io.IOException;
 import java.net.Socket;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -67,22 +68,37 @@ class RespHalfCloseTest {
     }
 
     @Test
-    void tlsClientThatEndsItsOutputBeforeAReplyGetsAReset() throws IOException {
+    void tlsClientThatEndsItsOutputGetsEveryReplyOrBeforeVersion13AReset() throws IOException {
         Credentials credentials = cluster.restartWithCredentials().getCredentials();
-        try (Socket socket = credentials
+        try (Socket transport = new Socket(
+                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+            Socket socket = sendIncompleteScript(credentials, "TLSv1.3", transport);
+
+            assertThat(socket.getInputStream())
+                    .hasContent("+OK\r\n-ERR Protocol error: the input ended inside a command");
+        }
+        try (Socket transport = new Socket(
+                cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
+            sendIncompleteScript(credentials, "TLSv1.2", transport);
+
+            assertThatThrownBy(transport.getInputStream()::readAllBytes).isInstanceOf(IOException.class);
+        }
+    }
+
+    /** The last command is incomplete, so it is unanswered at the close_notify however fast the router is. */
+    private static Socket sendIncompleteScript(Credentials credentials, String protocol, Socket transport)
+            throws IOException {
+        transport.setSoTimeout(60_000);
+        SSLSocket socket = (SSLSocket) credentials
                 .createClientSslContext()
                 .getSocketFactory()
-                .createSocket(
-                        cluster.getFirstServer().host(),
-                        cluster.getFirstServer().respPort())) {
-            socket.getOutputStream().write(("AUTH " + credentials.readRespPassword() + "\r\n").getBytes(US_ASCII));
-            assertThat(socket.getInputStream().readNBytes(5)).asString(US_ASCII).isEqualTo("+OK\r\n");
-            // The last command is incomplete, so it is unanswered however fast the router is.
-            socket.getOutputStream().write("SET key 1\r\nSET key 2".getBytes(US_ASCII));
-
-            socket.shutdownOutput();
-
-            assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(IOException.class);
-        }
+                .createSocket(transport, transport.getInetAddress().getHostAddress(), transport.getPort(), false);
+        socket.setEnabledProtocols(new String[] {protocol});
+        socket.getOutputStream()
+                .write(("AUTH " + credentials.readRespPassword() + "\r\nEXISTS other\r\n").getBytes(US_ASCII));
+        assertThat(socket.getInputStream().readNBytes(9)).asString(US_ASCII).isEqualTo("+OK\r\n:0\r\n");
+        socket.getOutputStream().write("SET key 1\r\nSET key 2".getBytes(US_ASCII));
+        socket.shutdownOutput();
+        return socket;
     }
 }

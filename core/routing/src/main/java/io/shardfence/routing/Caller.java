@@ -14,4 +14,21 @@ public final class Caller {
 
     /** 0 until {@link AbandonedWrites} has recorded one of its writes. */
     long id;
+
+    boolean suspended;
+
+    /**
+     * Makes the abandonment provisional. No write of this caller is attempted or confirmed until {@link #endSuspension}.
+     */
+    public void suspendWrites() {
+        suspended = true;
+    }
+
+    /** Withdraws the abandonment if {@code isWaiting}, and else makes it final. */
+    public void endSuspension(boolean isWaiting) {
+        suspended = false;
+        if (isWaiting) {
+            abandonmentTimes = null;
+        }
+    }
 }

@@ -77,7 +77,7 @@ final class DataOperations {
         this.health = health;
         this.restoreToken = restoreToken;
         this.batcher = new RequestBatcher(env);
-        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::isAwaited);
+        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::isAwaited, this::isSuspended);
         this.abandonedWrites = new AbandonedWrites(batcher);
         this.session = env.random().nextLong();
     }
@@ -194,8 +194,17 @@ final class DataOperations {
         operation.cancelled = true;
     }
 
+    private @Nullable PendingOperation findOperation(WriteId write) {
+        return write.getSession() == session ? pending.get(write.getSequence()) : null;
+    }
+
+    private boolean isSuspended(WriteId write) {
+        PendingOperation operation = findOperation(write);
+        return operation != null && operation.isSuspended();
+    }
+
     private boolean isAwaited(WriteId write) {
-        PendingOperation operation = write.getSession() == session ? pending.get(write.getSequence()) : null;
+        PendingOperation operation = findOperation(write);
         if (operation != null && operation.isAbandoned()) {
             cancelOperation(operation);
         }
@@ -244,6 +253,10 @@ final class DataOperations {
 
     private void sendAttempt(PendingOperation operation, long nowMs) {
         if (!operation.isAwaited(nowMs)) {
+            return;
+        }
+        if (operation.isSuspended()) {
+            operation.dueMs = nowMs;
             return;
         }
         int shard = routes.getOwner(operation.position);
@@ -353,7 +366,7 @@ final class DataOperations {
                         nowMs);
             }
             case RESULT_CODE_UNCONFIRMED -> {
-                if (operation.isAbandoned()) {
+                if (operation.isAbandoned() && !operation.isSuspended()) {
                     onOvertaken(operation, nowMs);
                 } else {
                     retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);

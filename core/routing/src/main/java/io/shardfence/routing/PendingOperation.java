@@ -85,6 +85,10 @@ final class PendingOperation {
         return caller.abandonmentTimes != null;
     }
 
+    boolean isSuspended() {
+        return caller.suspended && isWrite();
+    }
+
     boolean isInFlight() {
         return node != LeaderCache.NO_NODE;
     }

@@ -13,18 +13,23 @@ import java.util.function.Predicate;
  * It does both only after the next poll for input, which reveals every caller that had disconnected by that time.
  */
 final class WriteConfirmations {
+    private static final long SUSPENSION_CHECK_INTERVAL_MS = 5;
+
     private final Scheduler scheduler;
     private final RequestBatcher batcher;
     private final Predicate<WriteId> isAwaited;
+    private final Predicate<WriteId> isSuspended;
     private final DeferredTask pollTask;
     private List<ReceivedTime> receivedTimes = new ArrayList<>();
 
     private record ReceivedTime(int node, long time, List<WriteId> unconfirmedWrites) {}
 
-    WriteConfirmations(Scheduler scheduler, RequestBatcher batcher, Predicate<WriteId> isAwaited) {
+    WriteConfirmations(
+            Scheduler scheduler, RequestBatcher batcher, Predicate<WriteId> isAwaited, Predicate<WriteId> isSuspended) {
         this.scheduler = scheduler;
         this.batcher = batcher;
         this.isAwaited = isAwaited;
+        this.isSuspended = isSuspended;
         this.pollTask = new DeferredTask(scheduler, this::awaitPoll);
     }
 
@@ -43,10 +48,14 @@ final class WriteConfirmations {
 
     private void adoptTime(ReceivedTime received) {
         batcher.setConfirmedTime(received.node(), received.time());
-        for (WriteId write : received.unconfirmedWrites()) {
-            if (isAwaited.test(write)) {
-                batcher.addConfirmation(received.node(), write);
-            }
+        received.unconfirmedWrites().forEach(write -> confirmWrite(received.node(), write));
+    }
+
+    private void confirmWrite(int node, WriteId write) {
+        if (isSuspended.test(write)) {
+            scheduler.schedule(SUSPENSION_CHECK_INTERVAL_MS, () -> confirmWrite(node, write));
+        } else if (isAwaited.test(write)) {
+            batcher.addConfirmation(node, write);
         }
     }
 }

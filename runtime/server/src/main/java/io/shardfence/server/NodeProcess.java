@@ -3,6 +3,7 @@ package io.shardfence.server;
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ConfigException;
+import io.shardfence.config.Credentials;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.coordinator.state.CoordinatorRules;
@@ -23,6 +24,7 @@ import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
 import io.shardfence.server.resp.RespServer;
 import io.shardfence.server.warmup.CoordinatorWarmUp;
+import io.shardfence.server.warmup.HandshakeWarmUp;
 import io.shardfence.shard.ServerNode;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;
@@ -235,6 +237,10 @@ public final class NodeProcess {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the listening socket to close.
     private static Listener startRespServer(NodeContext context) {
         ListenerSecurity security = context.security();
+        Credentials credentials = context.clusterFile().getCredentials();
+        if (security != null && credentials != null) {
+            HandshakeWarmUp.startHandshake(security.respSslContext(), credentials);
+        }
         RespServer server = context.runtime()
                 .callOnEventLoop(() -> new RespServer(
                         context.runtime().getEventLoop(),
@@ -242,7 +248,8 @@ public final class NodeProcess {
                         context.runtime().getSocketBudget(),
                         context.client(),
                         security == null ? null : security.respPassword()));
-        Channel serverChannel = context.bind(context.node().respPort(), server::acceptConnection);
+        Channel serverChannel =
+                context.bind(context.node().respPort(), ListenerSecurity::respSslContext, server::acceptConnection);
         return onDrained -> {
             serverChannel.close();
             server.drainConnections(onDrained);

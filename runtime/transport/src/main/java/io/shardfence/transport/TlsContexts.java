@@ -6,6 +6,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.Credentials;
 import java.io.File;
@@ -48,10 +49,19 @@ public final class TlsContexts {
 
     /** Returns the context of a listener whose clients authenticate with a token or password. */
     public static SslContext createListenerContext(Credentials credentials) {
-        return buildContext(SslContextBuilder.forServer(
+        return buildContext(createListenerBuilder(credentials));
+    }
+
+    /** As {@link #createListenerContext}, with the JDK's engine. BoringSSL's sends nothing after a client's close_notify. */
+    public static SslContext createHalfClosableContext(Credentials credentials) {
+        return buildContext(createListenerBuilder(credentials).sslProvider(SslProvider.JDK));
+    }
+
+    private static SslContextBuilder createListenerBuilder(Credentials credentials) {
+        return SslContextBuilder.forServer(
                         credentials.getFile(Credentials.NODE_CERTIFICATE).toFile(),
                         credentials.getFile(Credentials.NODE_KEY).toFile())
-                .protocols("TLSv1.3", "TLSv1.2"));
+                .protocols("TLSv1.3", "TLSv1.2");
     }
 
     SslHandler createPeerHandler(Channel channel, boolean inbound) {

@@ -189,6 +189,27 @@ class AbandonedWriteTest {
         assertThat(runOperation(router, OPERATION_KIND_GET, TIMEOUT_MS).value()).isEqualTo(hasLaterWrite ? VALUE : KEY);
     }
 
+    /** The router has yet to read the input that tells whether the caller closed before the next write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspendedWriteIsConfirmedOnlyIfItsCallerStillWaits(boolean isWaiting) {
+        Caller caller = new Caller();
+        List<DataResult> results = new ArrayList<>();
+        router.client().execute(caller, OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, results::add);
+        simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
+        router.client().abandonWrites(caller);
+        caller.suspendWrites();
+        expectNextWriteToSurvive(otherRouter);
+        assertThat(delayedDeliveries).hasSize(1);
+        assertThat(results).isEmpty();
+
+        caller.endSuspension(isWaiting);
+        simulation.getScheduler().runFor(100);
+
+        assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).status())
+                .isEqualTo(isWaiting ? Status.NO_MATCH : Status.OK);
+    }
+
     private Caller abandonCaller(SimulatedClient client) {
         client.client().refreshServerTimes();
         simulation.getScheduler().runFor(100);

@@ -6,6 +6,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.server.node.Listener;
+import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public final class HttpServer implements Listener {
     private HttpServer(NodeContext context, Router router, HttpConnections limits) {
         this.limits = limits;
         this.router = router;
-        serverChannel = context.bind(context.node().httpPort(), channel -> {
+        serverChannel = context.bind(context.node().httpPort(), ListenerSecurity::httpSslContext, channel -> {
             // HttpConnections enforces this port's share of the sockets.
             context.runtime().getSocketBudget().admitChannel(channel);
             acceptConnection(channel);

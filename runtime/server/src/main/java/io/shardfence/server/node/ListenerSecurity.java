@@ -11,7 +11,12 @@ import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 
 /** What the HTTP and RESP listeners of a cluster with credentials require of their clients. */
-public record ListenerSecurity(SslContext sslContext, String operatorToken, String readOnlyToken, String respPassword) {
+public record ListenerSecurity(
+        SslContext httpSslContext,
+        SslContext respSslContext,
+        String operatorToken,
+        String readOnlyToken,
+        String respPassword) {
     /** Returns null for a loopback node of a cluster without credentials, and refuses any other node without them. */
     public static @Nullable ListenerSecurity load(ClusterFile file, NodeEntry node) {
         Credentials credentials = file.getCredentials();
@@ -21,6 +26,7 @@ public record ListenerSecurity(SslContext sslContext, String operatorToken, Stri
         }
         ListenerSecurity security = new ListenerSecurity(
                 TlsContexts.createListenerContext(credentials),
+                TlsContexts.createHalfClosableContext(credentials),
                 credentials.readOperatorToken(),
                 credentials.readReadOnlyToken(),
                 credentials.readRespPassword());

@@ -1,6 +1,7 @@
 package io.shardfence.server.node;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
@@ -10,6 +11,7 @@ import io.shardfence.routing.ClusterClient;
 import io.shardfence.shard.ServerNode;
 import io.shardfence.transport.EventLoopRuntime;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +35,11 @@ public record NodeContext(
         @Nullable ListenerSecurity security) {
 
     /** Listens on {@code port} of the node's address, with TLS if the cluster has credentials. It blocks. */
-    public Channel bind(int port, Consumer<Channel> initializer) {
+    public Channel bind(
+            int port, Function<ListenerSecurity, SslContext> sslContextSelector, Consumer<Channel> initializer) {
         return runtime.bind(node.listenHost(), port, channel -> {
             if (security != null) {
-                channel.pipeline().addLast(security.sslContext().newHandler(channel.alloc()));
+                channel.pipeline().addLast(sslContextSelector.apply(security).newHandler(channel.alloc()));
             }
             initializer.accept(channel);
         });

@@ -45,6 +45,7 @@ final class OperationWindow {
 
     private final Map<QueuedOperation, Cancellable> runningWrites = new HashMap<>();
     private boolean writesCancelled;
+    private boolean suspended;
     private boolean closed;
     private long nextIndex;
     private int operationCount;
@@ -96,7 +97,7 @@ final class OperationWindow {
             QueuedOperation operation = ready.element();
             if (closed || (writesCancelled && operation.isWrite())) {
                 ready.remove().finishOperation(CANCELLED_RESULT);
-            } else if (operation.reserveMemory()) {
+            } else if (!suspended && operation.reserveMemory()) {
                 ready.remove().startOperation();
             } else {
                 return;
@@ -110,6 +111,19 @@ final class OperationWindow {
      */
     void abandonWrites(Consumer<Caller> abandonment) {
         abandonment.accept(caller);
+    }
+
+    /** As {@link #abandonWrites}, but no write makes an attempt until {@link #endSuspension}. */
+    void suspendWrites(Consumer<Caller> abandonment) {
+        abandonWrites(abandonment);
+        caller.suspendWrites();
+        suspended = true;
+    }
+
+    /** The writes stay abandoned unless {@code isClientWaiting}. */
+    void endSuspension(boolean isClientWaiting) {
+        caller.endSuspension(isClientWaiting);
+        suspended = false;
     }
 
     /** Lets no write of this connection, present or future, make another attempt. */

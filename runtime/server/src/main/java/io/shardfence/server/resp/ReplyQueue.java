@@ -22,6 +22,7 @@ final class ReplyQueue {
     private final ArrayDeque<Reply.Part> parts = new ArrayDeque<>();
 
     private int writingBytes;
+    private long writeCount;
 
     private final class Slot implements Consumer<Reply> {
         private final Protocol protocol;
@@ -71,6 +72,10 @@ final class ReplyQueue {
         return writingBytes > 0;
     }
 
+    long getWriteCount() {
+        return writeCount;
+    }
+
     /** Writes one batch. On a closed channel the write fails, which releases its bytes just the same. */
     void writeReadyReplies() {
         int byteCount = writingBytes < WRITE_BATCH_BYTES ? collectParts() : 0;
@@ -109,6 +114,7 @@ final class ReplyQueue {
         int byteCount = output.readableBytes();
         long releasedBytes = memoryBytes;
         writingBytes += byteCount;
+        writeCount++;
         memory.hasUnsentOutput = true;
         var unused = channel.writeAndFlush(output).addListener(write -> {
             writingBytes -= byteCount;

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.shardfence.routing.Caller;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.MemoryBudget.ClientWait;
@@ -45,6 +46,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final OperationWindow window;
     private final ReplyQueue replies;
     private final InputHistory history;
+    private final ReadAhead readAhead;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private int countedInputBytes;
     /** The end of the input, which was read after the latest poll began and must not be parsed yet. */
@@ -63,6 +65,42 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private record StartingCommand(Execution execution, Consumer<Reply> slot) {}
 
+    private final class ReadAheadListener implements ReadAhead.Listener {
+        @Override
+        public int getInputBytes() {
+            return input.readableBytes();
+        }
+
+        @Override
+        public void onDrainStarted() {
+            window.suspendWrites(prepareAbandonment());
+            turnTrigger.run();
+        }
+
+        @Override
+        public void onDrainEnded(boolean mayHaveClosed) {
+            if (mayHaveClosed) {
+                abortConnection();
+            }
+            window.endSuspension(!mayHaveClosed);
+            turnTrigger.run();
+        }
+
+        @Override
+        public void onReadAheadStarted() {
+            turnTrigger.run();
+        }
+
+        @Override
+        public void onDeadlock() {
+            LOG.warn(
+                    "closing RESP connection from {}: its pipeline exceeds the connection's memory, and it has read no reply for {} ms",
+                    channel.remoteAddress(),
+                    ReadAhead.DEADLOCK_TIMEOUT_MS);
+            abortConnection();
+        }
+    }
+
     RespConnection(Channel channel, RouterContext router, Handshake handshake, Consumer<Caller> backlogAbandonment) {
         this.channel = channel;
         this.router = router;
@@ -76,6 +114,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.window = new OperationWindow(router.keyspace(), memory, turnTrigger);
         this.replies = new ReplyQueue(channel, memory, turnTrigger);
         this.history = new InputHistory(router.monitor());
+        this.readAhead = new ReadAhead(channel, router, replies, new ReadAheadListener());
     }
 
     /** Answers the commands that have started, and then closes. */
@@ -111,11 +150,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         int maxInputBytes = handshake.isAuthenticated() && budget.getUsedBytes() < budget.getLimitBytes() / 4
                 ? MAX_INPUT_BYTES
                 : MAX_READ_BYTES;
+        boolean isFull = input.readableBytes() >= maxInputBytes;
+        readAhead.recordInput(byteCount, isFull || unpolledBytes >= ReadAhead.MIN_BACKLOG_BYTES);
         if (memory.bytes.isOverLimit() && input.readableBytes() > MAX_INPUT_BYTES + 2 * MAX_READ_BYTES) {
             // When a client closes, Netty reads all of its input, even while reading is off.
             abortConnection();
-        } else if (input.readableBytes() >= maxInputBytes) {
-            channel.config().setAutoRead(false);
+        } else if (isFull && !shouldReadAhead()) {
+            setReading(false);
         }
         router.monitor().runAfterNextPoll(() -> {
             unpolledBytes -= byteCount;
@@ -130,7 +171,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             if (!inputEnded) {
                 endInput();
             }
-            if (event instanceof SslCloseCompletionEvent && !isIdle()) {
+            if (event instanceof SslCloseCompletionEvent && isTlsOutputClosed() && !isIdle()) {
                 resetConnection();
             }
             turnTrigger.run();
@@ -143,6 +184,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             closing = true;
             window.close();
         }
+        endReadAhead();
         memory.close();
         turnTrigger.run();
     }
@@ -157,14 +199,37 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void endInput() {
         inputEnded = true;
+        endReadAhead();
         if (!history.endsPromptly()) {
             window.cancelWrites();
         } else if (!isIdle()) {
             abandoned = true;
-            window.abandonWrites(
-                    backlogAbandonment != null
-                            ? backlogAbandonment
-                            : router.keyspace().prepareAbandonment());
+            window.abandonWrites(prepareAbandonment());
+        }
+    }
+
+    /** The writes of a draining connection stay abandoned as of the start of its drain. */
+    private void endReadAhead() {
+        if (readAhead.isDraining()) {
+            window.endSuspension(false);
+        }
+        readAhead.close();
+    }
+
+    private Consumer<Caller> prepareAbandonment() {
+        return backlogAbandonment != null
+                ? backlogAbandonment
+                : router.keyspace().prepareAbandonment();
+    }
+
+    private boolean shouldReadAhead() {
+        return readAhead.shouldRead() && handshake.isAuthenticated();
+    }
+
+    private void setReading(boolean isReading) {
+        channel.config().setAutoRead(isReading);
+        if (!isReading) {
+            readAhead.onReadingStopped();
         }
     }
 
@@ -173,7 +238,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return replies.isEmpty() && !input.isReadable() && parser.isBetweenCommands();
     }
 
-    /** BoringSSL's engine sends nothing after the client's close_notify, so a TCP reset is the only possible error. */
+    /** Before TLS 1.3 the client's close_notify closes both directions. */
+    private boolean isTlsOutputClosed() {
+        return !channel.pipeline()
+                .get(SslHandler.class)
+                .engine()
+                .getSession()
+                .getProtocol()
+                .equals("TLSv1.3");
+    }
+
+    /** A TCP reset is the only possible error once TLS has closed the output. */
     private void resetConnection() {
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         channel.unsafe().close(channel.voidPromise());
@@ -201,10 +276,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         // Netty's epoll transport closes a half-closed channel on which reading resumes, which would lose the replies.
         if (!inputEnded) {
             // A closing connection reads and discards, because unread input would turn the close into a reset.
-            channel.config()
-                    .setAutoRead(closing
-                            || (!readDelayed
-                                    && ((needsInput && unpolledBytes < MAX_READ_BYTES) || !input.isReadable())));
+            setReading(closing
+                    || shouldReadAhead()
+                    || (!readDelayed && ((needsInput && unpolledBytes < MAX_READ_BYTES) || !input.isReadable())));
         }
         replies.writeReadyReplies();
         boolean isInsideCommand = needsInput && (input.isReadable() || !parser.isBetweenCommands());
@@ -248,9 +322,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return request;
     }
 
-    /** A client without credentials gets no memory for replies that it does not read. */
+    /** A client without credentials gets no memory for replies that it does not read, nor for a drain. */
     private boolean hasCapacity() {
-        return window.hasCapacity() && replies.hasCapacity() && (handshake.isAuthenticated() || !replies.isWriting());
+        return window.hasCapacity()
+                && replies.hasCapacity()
+                && (handshake.isAuthenticated() ? !readAhead.isDraining() : !replies.isWriting());
     }
 
     /** Frees the input that was parsed, or that will not be. */

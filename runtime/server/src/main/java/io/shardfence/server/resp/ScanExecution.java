@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.routing.QueryResult;
+import io.shardfence.transport.MemoryBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class ScanExecution implements Execution {
     /** A page ends where its shard's ownership does, so a sparse keyspace on a fragmented map needs many. */
     private static final int MAX_PAGE_COUNT = 64;
 
+    /** Such a page fits the bytes that every connection may hold, so it does not queue behind stalled connections. */
+    private static final int SMALL_PAGE_KEY_COUNT = MemoryBudget.GUARANTEED_BYTES / 2 / Limits.MAX_KEY_BYTES;
+
     /** Limits the keys of a page, so that matching a costly pattern takes milliseconds. */
     private static final int MAX_PAGE_MATCH_COST = 8_192;
 
@@ -28,6 +32,7 @@ final class ScanExecution implements Execution {
     private RowCursor nextRow;
     private @Nullable QueryResult fetchedPage;
     private boolean fetching;
+    private boolean memoryShort;
     private int scannedCount;
     private int pageCount;
     private long heldBytes;
@@ -96,8 +101,14 @@ final class ScanExecution implements Execution {
         int pageKeyCount = Math.min(
                 Math.min(MAX_KEY_COUNT, MAX_PAGE_MATCH_COST / pattern.getCostPerByte()),
                 hasEnoughKeys() ? scannedCount + 1 : keyCount - scannedCount);
+        ConnectionMemory memory = window.getMemory();
+        boolean isReserved = memory.bytes.tryReserveBytes((long) pageKeyCount * Limits.MAX_KEY_BYTES);
+        if (!isReserved && !memoryShort) {
+            memoryShort = true;
+            pageKeyCount = Math.min(pageKeyCount, SMALL_PAGE_KEY_COUNT);
+        }
         int pageBytes = pageKeyCount * Limits.MAX_KEY_BYTES;
-        if (window.getMemory().reserveBytes(pageBytes)) {
+        if (isReserved || memory.reserveBytes(pageBytes)) {
             heldBytes += pageBytes;
             pageCount++;
             fetching = true;
@@ -110,7 +121,7 @@ final class ScanExecution implements Execution {
     }
 
     private boolean hasEnoughKeys() {
-        return scannedCount >= keyCount || pageCount >= MAX_PAGE_COUNT;
+        return memoryShort || scannedCount >= keyCount || pageCount >= MAX_PAGE_COUNT;
     }
 
     /** Returns the reply, or null if another page is needed. */

@@ -50,7 +50,7 @@ class HttpInputTest {
     private final HttpConnections limits = new HttpConnections(budget, () -> 0);
     private final CompletableFuture<Response> slowResponse = new CompletableFuture<>();
     private final Router router = new Router(
-            new RequestGuard("", "localhost", new ListenerSecurity(null, "operator", "reader", "")),
+            new RequestGuard("", "localhost", new ListenerSecurity(null, null, "operator", "reader", "")),
             List.of(
                     new Route(
                             "POST",

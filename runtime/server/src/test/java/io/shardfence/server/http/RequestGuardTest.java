@@ -14,8 +14,8 @@ class RequestGuardTest {
     private static final int ADMITTED = 0;
 
     private final RequestGuard loopback = new RequestGuard("cluster-a", "127.0.0.1", null);
-    private final RequestGuard secured =
-            new RequestGuard("cluster-a", "node.example", new ListenerSecurity(null, "operator", "reader", "resp"));
+    private final RequestGuard secured = new RequestGuard(
+            "cluster-a", "node.example", new ListenerSecurity(null, null, "operator", "reader", "resp"));
 
     @ParameterizedTest
     @CsvSource({

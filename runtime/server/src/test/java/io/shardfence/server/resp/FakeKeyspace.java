@@ -33,6 +33,8 @@ final class FakeKeyspace implements Keyspace {
     long logicalTime;
     /** The {@link #logicalTime} at which the latest abandonment was prepared. */
     long abandonmentTime;
+    /** The same for the first, which is the one that a real caller keeps. */
+    long firstAbandonmentTime = -1;
 
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
@@ -63,7 +65,9 @@ final class FakeKeyspace implements Keyspace {
     public Consumer<Caller> prepareAbandonment() {
         long time = logicalTime;
         return caller -> {
-            abandonmentCount++;
+            if (abandonmentCount++ == 0) {
+                firstAbandonmentTime = time;
+            }
             abandonmentTime = time;
         };
     }

@@ -4,14 +4,13 @@ import static io.shardfence.server.resp.TestConnection.encodeBulk;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.shardfence.protocol.Limits;
+import io.shardfence.transport.MemoryBudget;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -74,7 +73,7 @@ class RespConnectionTest {
     @Test
     void clientThatNeverReadsStopsBeingServed() {
         connection.runCommand("SET", "large", "v".repeat(Limits.MAX_VALUE_BYTES));
-        blockOutput();
+        connection.blockOutput();
         connection.runCommand("GET", "large");
         connection.exchangeBytes("GET large\r\n".repeat(100) + "SET last 1\r\n");
 
@@ -85,7 +84,7 @@ class RespConnectionTest {
 
     @Test
     void longPipelineIsReadBeforeItsClientReadsAnyReply() {
-        blockOutput();
+        connection.blockOutput();
 
         connection.exchangeBytes("GET a\r\n".repeat(100_000) + "SET last 1\r\n");
 
@@ -96,7 +95,7 @@ class RespConnectionTest {
 
     @Test
     void unreadSmallRepliesStayWithinTheConnectionsShareOfTheBudget() {
-        blockOutput();
+        connection.blockOutput();
 
         while (connection.channel.config().isAutoRead()) {
             connection.exchangeBytes(encodeCommand("ECHO", "v".repeat(1_000)).repeat(100));
@@ -105,11 +104,15 @@ class RespConnectionTest {
         connection.channel.finishAndReleaseAll();
     }
 
-    private void blockOutput() {
-        connection.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void flush(ChannelHandlerContext context) {}
-        });
+    @Test
+    void scanDoesNotWaitForMemoryThatOtherConnectionsHold() {
+        for (int index = 0; index < 100; index++) {
+            connection.keyspace.addRow("key" + index);
+        }
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        assertThat(other.reserveBytes(connection.budget.getLimitBytes())).isTrue();
+
+        assertThat(connection.runCommand("SCAN", "0")).startsWith("*2\r\n").contains("*16\r\n");
     }
 
     @Test

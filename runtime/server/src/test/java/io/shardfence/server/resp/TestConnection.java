@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.shardfence.transport.MemoryBudget;
@@ -34,6 +36,13 @@ final class TestConnection {
 
     static String encodeBulk(String value) {
         return "$" + value.length() + "\r\n" + value + "\r\n";
+    }
+
+    void blockOutput() {
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
     }
 
     void sendBytes(String bytes) {

@@ -1,0 +1,198 @@
+package io.shardfence.server.resp;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.shardfence.transport.MemoryBudget;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a close that waits in the client's kernel behind a full receive window. See journal/bug-wire-2.md.
+ *
+ * <p>A closed socket answers output with a reset, so only a connection without output can hide its close for long. Such a
+ * connection reads ahead. After a stall of the event loop the close may be old, so the connection drains its backlog before
+ * any of its writes goes on.
+ *
+ * <p>Reading ahead also unblocks a client that sends a whole pipeline before it reads any reply.
+ */
+final class ReadAhead {
+    /** Far below any receive window, so a poll that reads less has found no closed window. */
+    static final int MIN_BACKLOG_BYTES = 16 << 10;
+    /** Above Linux's default limits of a send buffer and a receive buffer together, which are 4 and 6 MiB. */
+    static final int MAX_BACKLOG_BYTES = 16 << 20;
+
+    static final long MIN_DRAIN_INTERVAL_MS = 10;
+    static final int MAX_DRAIN_TICK_COUNT = 10;
+
+    static final long DEADLOCK_TIMEOUT_MS = 5_000;
+
+    private static final int DRAIN_INTERVAL_ROUND_TRIPS = 3;
+    private static final int BUDGET_SHARE_DIVISOR = 16;
+
+    private final Channel channel;
+    private final LoopMonitor monitor;
+    private final MemoryBudget budget;
+    private final ReplyQueue replies;
+    private final Listener listener;
+    /** The input that arrived during these stalls has been read, or was too little to hide a close. */
+    private long checkedStallCount;
+    /** The write count of the replies at which the connection was found without output, or -1. */
+    private long silentWriteCount = -1;
+
+    /** Counted in checks, so that a pause of this process counts against no client. */
+    private long deadlockedMs;
+
+    private boolean blockedCheckScheduled;
+    private boolean draining;
+    private boolean closed;
+    private long readBytes;
+
+    interface Listener {
+        /** Returns the bytes of input that are buffered and not parsed. */
+        int getInputBytes();
+
+        void onDrainStarted();
+
+        /** {@code mayHaveClosed} is true if the backlog of a pause could not be read to its end. */
+        void onDrainEnded(boolean mayHaveClosed);
+
+        void onReadAheadStarted();
+
+        /** The client reads no reply, and the connection has no memory for more of its input. */
+        void onDeadlock();
+    }
+
+    /** The counters at the start of a drain. */
+    private record DrainStart(long tickCount, long readBytes, long writeCount) {}
+
+    ReadAhead(Channel channel, RouterContext router, ReplyQueue replies, Listener listener) {
+        this.channel = channel;
+        this.monitor = router.monitor();
+        this.budget = router.memoryBudget();
+        this.replies = replies;
+        this.listener = listener;
+        this.checkedStallCount = monitor.getStallCountBeforeAccept();
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    /** Returns whether to read input for which the connection has no use yet. */
+    boolean shouldRead() {
+        return (draining || silentWriteCount == replies.getWriteCount()) && hasMemory();
+    }
+
+    /** {@code isBacklog} is true if the present poll has read MIN_BACKLOG_BYTES, or leaves input in the socket. */
+    void recordInput(int byteCount, boolean isBacklog) {
+        readBytes += byteCount;
+        long stallCount = monitor.getStallCount();
+        if (stallCount == checkedStallCount) {
+            return;
+        }
+        if (isBacklog) {
+            startDrain();
+        } else {
+            monitor.runAfterNextPoll(() -> checkedStallCount = Math.max(checkedStallCount, stallCount));
+        }
+    }
+
+    /** After a stall the check is overdue, and so runs before the router adopts any time from after that stall. */
+    void onReadingStopped() {
+        if (!blockedCheckScheduled && !closed) {
+            blockedCheckScheduled = true;
+            long writeCount = replies.getWriteCount();
+            var unused = channel.eventLoop()
+                    .schedule(() -> checkBlockedInput(writeCount), LoopMonitor.MIN_STALL_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** No close is hidden any more. The listener gets no further call. */
+    void close() {
+        closed = true;
+        draining = false;
+    }
+
+    private void checkBlockedInput(long previousWriteCount) {
+        blockedCheckScheduled = false;
+        boolean isBlocked = !closed && !channel.config().isAutoRead();
+        boolean isSilent = isBlocked && replies.getWriteCount() == previousWriteCount;
+        boolean isDeadlocked =
+                isSilent && replies.isWriting() && !hasMemory() && listener.getInputBytes() >= MIN_BACKLOG_BYTES;
+        deadlockedMs = isDeadlocked ? deadlockedMs + LoopMonitor.MIN_STALL_MS : 0;
+        if (deadlockedMs >= DEADLOCK_TIMEOUT_MS && !hasSentRecently()) {
+            listener.onDeadlock();
+            return;
+        }
+        if (monitor.getStallCount() != checkedStallCount) {
+            startDrain();
+        } else if (isSilent && hasMemory()) {
+            silentWriteCount = previousWriteCount;
+            listener.onReadAheadStarted();
+        }
+        if (isBlocked) {
+            onReadingStopped();
+        }
+    }
+
+    /** The socket of a slow reader sends steadily, but accepts output only in large steps. */
+    private boolean hasSentRecently() {
+        EpollTcpInfo info = readTcpInfo();
+        return info != null && info.lastDataSent() < DEADLOCK_TIMEOUT_MS;
+    }
+
+    private @Nullable EpollTcpInfo readTcpInfo() {
+        return channel instanceof EpollSocketChannel socket && socket.isActive() ? socket.tcpInfo() : null;
+    }
+
+    /** A long pause may use twice the memory, because earlier reading ahead may have filled the first half. */
+    private boolean hasMemory() {
+        long maxBytes = Math.min(2L * MAX_BACKLOG_BYTES, budget.getLimitBytes() / BUDGET_SHARE_DIVISOR);
+        return budget.getUsedBytes() < budget.getLimitBytes() / 4
+                && listener.getInputBytes() < (draining && monitor.wasPaused() ? maxBytes : maxBytes / 2);
+    }
+
+    private void startDrain() {
+        checkedStallCount = monitor.getStallCount();
+        if (!draining && !closed) {
+            draining = true;
+            listener.onDrainStarted();
+            scheduleDrainCheck(new DrainStart(monitor.getTickCount(), readBytes, replies.getWriteCount()));
+        }
+    }
+
+    /** The client's kernel sends the rest of a backlog one round trip after each read has opened the window. */
+    private void scheduleDrainCheck(DrainStart start) {
+        EpollTcpInfo info = readTcpInfo();
+        long roundTripUs = info == null ? 0 : info.rtt();
+        long intervalUs =
+                TimeUnit.MILLISECONDS.toMicros(MIN_DRAIN_INTERVAL_MS) + DRAIN_INTERVAL_ROUND_TRIPS * roundTripUs;
+        long previousReadBytes = readBytes;
+        long stallCount = monitor.getStallCount();
+        var unused = channel.eventLoop()
+                .schedule(
+                        () -> monitor.runAfterNextPoll(() -> checkDrain(start, previousReadBytes, stallCount)),
+                        intervalUs,
+                        TimeUnit.MICROSECONDS);
+    }
+
+    private void checkDrain(DrainStart start, long previousReadBytes, long previousStallCount) {
+        if (!draining) {
+            return;
+        }
+        boolean isReading = hasMemory() && channel.config().isAutoRead();
+        // A further stall may have kept the window closed during the whole interval.
+        boolean isEmpty = isReading
+                && readBytes - previousReadBytes < MIN_BACKLOG_BYTES
+                && monitor.getStallCount() == previousStallCount;
+        boolean isOpen = isEmpty || readBytes - start.readBytes() >= MAX_BACKLOG_BYTES;
+        if (!isOpen && isReading && monitor.getTickCount() - start.tickCount() < MAX_DRAIN_TICK_COUNT) {
+            scheduleDrainCheck(start);
+            return;
+        }
+        draining = false;
+        boolean hasOutput = replies.isWriting() || replies.getWriteCount() != start.writeCount();
+        listener.onDrainEnded(!isOpen && !hasOutput && monitor.wasPaused());
+    }
+}

@@ -1,0 +1,49 @@
+package io.shardfence.server.warmup;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.shardfence.config.Credentials;
+import javax.net.ssl.SSLEngine;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one TLS handshake in memory. The JDK's first takes hundreds of milliseconds, which would stall the event loop. */
+public final class HandshakeWarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(HandshakeWarmUp.class);
+
+    private HandshakeWarmUp() {}
+
+    public static void startHandshake(SslContext serverContext, Credentials credentials) {
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        runHandshake(serverContext, credentials);
+                    } catch (Exception e) {
+                        LOG.warn("the TLS warm-up failed, so the first RESP connection will be slower", e);
+                    }
+                },
+                "tls-warm-up");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private static void runHandshake(SslContext serverContext, Credentials credentials) {
+        SSLEngine clientEngine = credentials.createClientSslContext().createSSLEngine();
+        clientEngine.setUseClientMode(true);
+        EmbeddedChannel client = new EmbeddedChannel(new SslHandler(clientEngine));
+        EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(client.alloc()));
+        while (!client.outboundMessages().isEmpty()) {
+            forwardOutput(client, server);
+            forwardOutput(server, client);
+        }
+        client.finishAndReleaseAll();
+        server.finishAndReleaseAll();
+    }
+
+    private static void forwardOutput(EmbeddedChannel sender, EmbeddedChannel receiver) {
+        for (Object buffer = sender.readOutbound(); buffer != null; buffer = sender.readOutbound()) {
+            receiver.writeInbound(buffer);
+        }
+    }
+}
