@@ -34,6 +34,8 @@ None of these was built; each failed on paper.
 - I expected the race `late-log-wins-vote` to lose an entry, and it held: the followers' refusal alone keeps the late leader from committing. The model now also checks each leader's log at its election.
 - 18 of the first 1,500 random restores hung. The 11 that I examined had the newest disk copied during a rebuild, so its log began after a state that no disk had. Going on would also hide the loss of a snapshot's source, which looks the same,
   so the group still waits and the manual excludes that case. Without it, 6,000 of 6,000 runs passed, 1,674 with a diverged replica.
+- A contradiction used to throw, which failed every test. With the rebuild only the seeded runs still noticed one, as a model reviewing the tests found. Now `TestCluster` and `SimulatedCluster` throw unless
+  the test allows a rollback, and the black-box check searches the nodes' logs.
 - The simulator's membership check compared an entry's term with the leader's, and so checked nothing for one commit.
 
 ## Cost

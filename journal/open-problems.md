@@ -17,7 +17,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 
 An independent review of the changed tests left these to restore:
 
-- A leader that contradicted a committed entry used to fail every test. The replica now rebuilds itself, and only the seeded runs check for that. Scripted tests and the black-box check should too.
 - The case of clients-8 cuts a follower's link if its preferred leader is late.
 
 ## Faults

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from blackbox.clients.cli import Cli
 from blackbox.clients.cluster_file import ClusterFile
+from blackbox.faults.diverged_logs import list_diverged_nodes
 from blackbox.faults.injector import Injector
 from blackbox.faults.local_cluster import LocalCluster
 from blackbox.faults.scenarios import (
@@ -84,6 +85,8 @@ def record_scenario(arguments: argparse.Namespace, cli: Cli, directory: Path) ->
         Recorder(session, arguments.clients, bulk_rate_mib_s, dense_row_bytes, repository).record_run(inject_faults)
         replaced_nodes = list_unexpected_replacements(cluster.directory, cluster.allowed_replacements)
         session.record.add_expectation("corruption", "nodes that replaced undamaged stores", replaced_nodes, [])
+        diverged_nodes = list_diverged_nodes(cluster.directory)
+        session.record.add_expectation("recovery", "nodes whose committed entries a leader lacked", diverged_nodes, [])
         return session.record
 
 

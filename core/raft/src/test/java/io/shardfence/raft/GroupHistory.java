@@ -21,6 +21,10 @@ final class GroupHistory {
         servedDigest = digest;
     }
 
+    boolean allowsDivergence() {
+        return allowsDivergence;
+    }
+
     void recordParent(long digest, long parentDigest) {
         parentsByDigest.put(digest, parentDigest);
     }

@@ -60,8 +60,6 @@ final class RandomFaultRun {
         removeFaults();
         loadRunning = false;
         groups.forEach(this::checkLiveness);
-        GroupHistory.checkCondition(
-                cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED) == 0, "a leader contradicts a committed entry");
     }
 
     private void issueRequests() {

@@ -338,4 +338,13 @@ class RecoveryTest {
         cluster.network.unblockAllLinks();
         return cluster;
     }
+
+    @Test
+    void contradictedCommitFailsATestThatAllowsNoLoss() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        RaftGroup follower = cluster.getReplica(2);
+
+        assertThatThrownBy(() -> follower.divergence.confirm(follower.applier.getAppliedState()))
+                .hasMessage("a leader contradicts a committed entry");
+    }
 }

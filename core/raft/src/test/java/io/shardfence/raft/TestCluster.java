@@ -64,6 +64,11 @@ final class TestCluster implements Tracer {
         if (probe instanceof RaftProbe raftProbe) {
             probeCounts.merge(raftProbe, 1, Integer::sum);
         }
+        if (probe == RaftProbe.DIVERGED_LOG_REPLACED) {
+            GroupHistory.checkCondition(
+                    histories.values().stream().anyMatch(GroupHistory::allowsDivergence),
+                    "a leader contradicts a committed entry");
+        }
     }
 
     int getProbeCount(RaftProbe probe) {

@@ -2,7 +2,6 @@ package io.shardfence.simulator;
 
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.LinkProfile;
-import io.shardfence.raft.RaftProbe;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -82,9 +81,6 @@ public final class SeededRun {
         Throwable failure = null;
         try {
             runPhases();
-            if (cluster.getProbeCounts().containsKey(RaftProbe.DIVERGED_LOG_REPLACED)) {
-                throw new Violation("ReplicasAgree", "a leader has contradicted a committed entry");
-            }
         } catch (Violation | RuntimeException | StackOverflowError e) {
             failure = e;
         }

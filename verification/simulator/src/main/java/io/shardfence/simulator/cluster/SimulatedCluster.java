@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.RaftProbe;
 import io.shardfence.routing.ClusterClient;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -148,6 +149,9 @@ public final class SimulatedCluster {
 
     public void hitProbe(Enum<?> probe) {
         probeCounts.merge(probe, 1L, Long::sum);
+        if (probe == RaftProbe.DIVERGED_LOG_REPLACED && !allowsRollback) {
+            throw new Violation("ReplicasAgree", "a leader has contradicted a committed entry");
+        }
     }
 
     public Map<Enum<?>, Long> getProbeCounts() {
