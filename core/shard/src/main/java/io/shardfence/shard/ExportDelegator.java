@@ -109,6 +109,7 @@ final class ExportDelegator {
                     .setExportId(server.env().random().nextLong())
                     .setCopyId(copy.getId())
                     .setAppliedIndex(replica.getAppliedIndex())
+                    .setLeadershipId(replica.getAppliedLeadershipId())
                     .setFrom(from)
                     .setMaxBytes(maxBytes);
             delegatedExports.put(request.getExportId(), this);

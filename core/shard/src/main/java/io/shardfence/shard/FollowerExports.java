@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.protocol.wire.ExportRequest;
 import io.shardfence.raft.RaftHost;
+import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ShardState;
@@ -21,14 +22,16 @@ final class FollowerExports {
 
     private final ServerContext server;
     private final ShardState state;
+    private final Replica replica;
     private final Long2ObjectLinkedOpenHashMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
 
     /** The least index that a waiting export needs applied. */
     private long awaitedIndex = Long.MAX_VALUE;
 
-    FollowerExports(ServerContext server, ShardState state) {
+    FollowerExports(ServerContext server, ShardState state, Replica replica) {
         this.server = server;
         this.state = state;
+        this.replica = replica;
     }
 
     void onRequest(int peer, ExportRequest request, long appliedIndex) {
@@ -90,7 +93,7 @@ final class FollowerExports {
 
     private void startExport(Export export) {
         Copy copy = findCopy(export);
-        if (!CopySenders.needsSender(copy)) {
+        if (!CopySenders.needsSender(copy) || replica.getAppliedLeadershipId() != export.request.getLeadershipId()) {
             endBuild(export, null);
             return;
         }

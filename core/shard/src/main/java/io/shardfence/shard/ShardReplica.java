@@ -70,7 +70,7 @@ final class ShardReplica implements StateMachine {
         writeActions = new WriteActions(state);
         proposals = new Proposals(replica);
         delegator = new ExportDelegator(server, replica);
-        followerExports = new FollowerExports(server, state);
+        followerExports = new FollowerExports(server, state, replica);
         senders = new CopySenders(server, state, replica, delegator, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);

@@ -20,7 +20,7 @@ class FollowerExportsTest {
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
     private final ScriptedReplica replica = new ScriptedReplica();
     private final ExportDelegator delegator = new ExportDelegator(server.context, replica);
-    private final FollowerExports follower = new FollowerExports(server.context, donor.state);
+    private final FollowerExports follower = new FollowerExports(server.context, donor.state, replica);
     private final List<CopyBatch> batches = new ArrayList<>();
 
     @BeforeEach
@@ -59,6 +59,20 @@ class FollowerExportsTest {
         startExport();
         donor.applyDirective();
         follower.onRequest(1, takeRequest(), 0);
+        deliverReply();
+        assertThat(batches).hasSize(1).containsOnlyNulls();
+    }
+
+    @Test
+    void followerRefusesAnIndexOfAnotherHistory() {
+        startExport();
+        ExportRequest request = takeRequest();
+        follower.onRequest(
+                1,
+                request.toBuilder()
+                        .setLeadershipId(request.getLeadershipId() + 1)
+                        .build(),
+                0);
         deliverReply();
         assertThat(batches).hasSize(1).containsOnlyNulls();
     }
