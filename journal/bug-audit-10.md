@@ -7,6 +7,10 @@
 **Fix and cost.** See [the rollback guard](rollback-guard.md). `RollbackIsFenced` now holds without exceptions.
 
 **What remains.** If the coordinators lose a stop that no shard saw, every remaining disk is as it would be without that stop, so nothing can detect it. It takes `recover --trust-disks` on an old disk, or old disks on several coordinators.
-Only a stop that waits for a shard could leave a witness, and a stop must not depend on shards that no committed move involves.
+
+**No fix keeps promise 8.** Take a stop with no committed move in flight, while no server is reachable. Promise 8 requires its OK, since only the coordinators are involved, so the stop is on their disks alone.
+Now put back their disks from just before it. Every disk and every message is as in a run in which the stop was never sent, and there promise 8 requires the moves to go on. So they go on in both.
+A witness among the servers would make each stop wait for servers, and would only raise the number of disks whose rollback hides it. One old disk cannot cause this, so promise 9 holds.
+`start --stop-id` detects it afterwards, because the stop is unknown. This is by reasoning, not by a run.
 
 **Tests.** `RollbackDetectorTest.electionsAndDecisionsBeforeTheFirstReportDoNotHideARollback` and `lostStopThatShardsHaveSeenIsARollback`, and the races `decisions-are-counted` and `repeated-term-passes`.

@@ -7,10 +7,24 @@
 **Fix.** Such a replica treats as voters its learners, the coordinators of its topology, and any coordinator with a later id that its cluster file, a peer or a server's heartbeat names. Ids ascend, so a removed coordinator in an outdated file is not awaited.
 The file may be as old as the disk, so a restart listens for 1.5 s, and later evidence starts the recovery again.
 
-**What remains.** With an old file too, and no message from any node, it cannot be told from a real single coordinator whose servers are down. Requiring answers from servers would close that, and would make a stop depend on them. That was not built.
+**That was not enough.** With an old file too, and no message from any node, it could not be told from a real single coordinator. A second model saw it lead one more term when its peers returned: the terms that it
+had won alone made its log the best one, so recovering again changed nothing.
+
+**Second fix.** Silence proves nothing, so it now needs a positive answer from outside the group. Servers name the coordinators of their saved topology, a restart waits for such heartbeats, and the second
+voter is promoted only when the servers name it. The two sets intersect (`growth.pml`). Only the recovery waits: a running coordinator still stops without any server.
+
+| Option | Verdict |
+|---|---|
+| One witness, and an announcement to all | A restored image of a machine with the coordinator and a server is its own witness. |
+| Majorities on both sides | The old disk knows an old set of servers, whose majority need not intersect a later one. |
+| A witness must have recovered | Servers with shutdown tokens need the coordinator to recover, so both would wait. |
+| An announcement to all, without exception | One dead server would block `node add`, against the simulator's liveness phase. |
+| **Up to three witnesses, and all but one** | Chosen. From four servers on it also covers one old server disk. Of three servers it needs two, or one dead server would block every restart. |
+
+**Limit.** All witnesses can be ignorant only through further wrong disks: two of three servers, one of which has heard no coordinator since before the growth, or removed servers that still run.
 
 **Shards.** No command changes the replica count. A shard with one voter has one replica, for which no old disk is covered.
 
-**Cost.** A single coordinator restarts 1.5 s later. If it restarts after `node add` of a coordinator, it waits for that node, or for `recover --trust-disks`.
+**Cost.** A single coordinator restarts 1.5 s later. It waits while too many servers are down, and the second coordinator votes up to a heartbeat later. If it restarts after `node add` of a coordinator, it waits for that node, or for `recover --trust-disks`.
 
-**Test.** `SoleCoordinatorTest`.
+**Test.** `SoleCoordinatorTest`, and the races of `GrownGroupHasNoSoleVoter`.

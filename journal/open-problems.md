@@ -8,8 +8,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Id | Fault |
 |---|---|
 | volumes-3 | In the same state `recover --trust-disks` exits 0, and the shard stays down. By reading, a diverged replica yields only after a commit without it. |
-| core-3, remainder | A coordinator whose disk and cluster file both date from when it was the only voter acts alone, and acknowledges a stop, while no other node reaches it. |
-| Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. |
 | Volumes | A snapshot of a replica that is in a rebuild can leave its restored group waiting. |
 | volumes-2 | A Java client that outlives a restore of volumes keeps its newer routes. A third of its writes failed until it was recreated. By reading, it may also apply a retry twice. |
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |

@@ -107,8 +107,9 @@ public final class CoordinatorNode implements Endpoint {
                     }
                 },
                 raftOptions);
-        possibleVoters = new PossibleVoters(spec.getTopology(), () -> machine == null ? null : machine.getState());
-        raftHost.setPossibleVoters(possibleVoters::listNodes);
+        possibleVoters = new PossibleVoters(
+                spec.getTopology(), this::getTopology, () -> machine == null ? null : machine.getState());
+        raftHost.setGrowthEvidence(possibleVoters);
         handover = new LinkHandover(env, liveness, raftHost);
     }
 
@@ -233,8 +234,10 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
-        if (peer > 0) {
+        if (peer > 0 && heartbeat.getSavedCoordinatorsCount() > 0) {
             heartbeat.getLinkedCoordinatorsList().forEach(this::addPossibleVoter);
+            heartbeat.getSavedCoordinatorsList().forEach(this::addPossibleVoter);
+            possibleVoters.recordWitness(peer, heartbeat.getSavedCoordinatorsList());
         }
         liveness.onHeartbeat(peer, heartbeat);
         Leader leader = getLeader();

@@ -2,19 +2,38 @@ package io.shardfence.coordinator;
 
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.GrowthEvidence;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinators that may have become voters since this disk was written: those of its state, and later ones that others name. */
-final class PossibleVoters {
-    private final Supplier<@Nullable ClusterState> appliedState;
-    private final Set<Integer> namedNodes;
+/**
+ * The coordinators that may have become voters since this disk was written: those of its state, and later ones that others
+ * name. The servers are the witnesses. See journal/bug-core-3.md.
+ */
+final class PossibleVoters implements GrowthEvidence {
+    /** Of so many servers, one may have missed the announcement and one may have an old disk. */
+    private static final int MAX_WITNESS_COUNT = 3;
 
-    PossibleVoters(Topology clusterFile, Supplier<@Nullable ClusterState> appliedState) {
+    /** From this replica count on, the cluster works beside a dead server, which therefore must not block a promotion. */
+    private static final int FAULT_TOLERANT_REPLICA_COUNT = 3;
+
+    private final Supplier<@Nullable ClusterState> appliedState;
+    private final Supplier<Topology> topology;
+    private final Set<Integer> namedNodes;
+    /** By server, from its last heartbeat since this start. */
+    private final Map<Integer, List<Integer>> savedCoordinators = new TreeMap<>();
+
+    PossibleVoters(Topology clusterFile, Supplier<Topology> topology, Supplier<@Nullable ClusterState> appliedState) {
+        this.topology = topology;
         this.appliedState = appliedState;
         namedNodes = new TreeSet<>(Membership.getMembers(clusterFile, NodeRole.NODE_ROLE_COORDINATOR));
     }
@@ -25,7 +44,35 @@ final class PossibleVoters {
         return (state == null || !state.membership.wasAssigned(coordinator)) && namedNodes.add(coordinator);
     }
 
-    Set<Integer> listNodes() {
+    void recordWitness(int server, List<Integer> coordinators) {
+        savedCoordinators.put(server, coordinators);
+    }
+
+    @Override
+    public List<Integer> listMissingWitnesses() {
+        List<Integer> servers = listServers();
+        int requiredCount = servers.size() < FAULT_TOLERANT_REPLICA_COUNT
+                ? 1
+                : Math.min(MAX_WITNESS_COUNT, Groups.getQuorumSize(servers.size()));
+        return servers.stream()
+                .filter(server -> !savedCoordinators.containsKey(server))
+                .limit(Math.max(0, requiredCount - savedCoordinators.size()))
+                .toList();
+    }
+
+    @Override
+    public boolean isAnnounced(int learner) {
+        boolean toleratesDeadServer = topology.get().getShardsList().stream()
+                .allMatch(shard -> shard.getTargetReplicasCount() >= FAULT_TOLERANT_REPLICA_COUNT);
+        long unawareCount = listServers().stream()
+                .filter(server ->
+                        !savedCoordinators.getOrDefault(server, List.of()).contains(learner))
+                .count();
+        return unawareCount <= (toleratesDeadServer ? 1 : 0);
+    }
+
+    @Override
+    public Set<Integer> listPossibleVoters() {
         Set<Integer> nodes = new TreeSet<>(namedNodes);
         ClusterState state = appliedState.get();
         if (state != null) {
@@ -33,5 +80,12 @@ final class PossibleVoters {
             nodes.addAll(Membership.getMembers(state.getTopology(), NodeRole.NODE_ROLE_COORDINATOR));
         }
         return nodes;
+    }
+
+    private List<Integer> listServers() {
+        return topology.get().getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .map(NodeInfo::getId)
+                .toList();
     }
 }

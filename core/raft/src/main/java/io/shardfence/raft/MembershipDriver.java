@@ -77,12 +77,16 @@ final class MembershipDriver {
     }
 
     private void promoteLearner(List<Integer> voters, List<Integer> learners) {
-        learners.stream().filter(leader::hasAppliedMembership).findFirst().ifPresent(learner -> {
-            host.hitProbe(RaftProbe.LEARNER_PROMOTED);
-            List<Integer> newVoters = new ArrayList<>(voters);
-            newVoters.add(learner);
-            proposeMembership(newVoters, subtractNodes(learners, List.of(learner)));
-        });
+        learners.stream()
+                .filter(learner -> host.soleVoter.allowsPromotion(voters, learner))
+                .filter(leader::hasAppliedMembership)
+                .findFirst()
+                .ifPresent(learner -> {
+                    host.hitProbe(RaftProbe.LEARNER_PROMOTED);
+                    List<Integer> newVoters = new ArrayList<>(voters);
+                    newVoters.add(learner);
+                    proposeMembership(newVoters, subtractNodes(learners, List.of(learner)));
+                });
     }
 
     /** Removes an unresponsive voter first. The leader never removes itself: it hands over, and its successor does. */

@@ -158,9 +158,9 @@ public final class RaftHost {
         }
     }
 
-    /** Declares that a group of one voter can grow, perhaps by the nodes of {@code supplier}. It must precede {@link #start}. */
-    public void setPossibleVoters(Supplier<Set<Integer>> supplier) {
-        host.soleVoter.setPossibleVoters(supplier);
+    /** Declares that a group of one voter can grow. It must precede {@link #start}. */
+    public void setGrowthEvidence(GrowthEvidence evidence) {
+        host.soleVoter.setEvidence(evidence);
     }
 
     /** Makes the replica of {@code group} recover again if it is the only voter, because another possible voter has appeared. */

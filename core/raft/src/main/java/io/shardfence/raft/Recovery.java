@@ -145,7 +145,7 @@ final class Recovery {
         return isComplete() || (hasEnoughAnswers() && reachesFloor(position));
     }
 
-    /** Returns the voters that have not answered, or else the peers that hold the entries that this replica lacks. */
+    /** Returns the voters and witnesses that have not answered, or else the peers that hold the entries that this replica lacks. */
     List<Integer> getMissingNodes() {
         if (hasEnoughAnswers()) {
             LogPosition ownPosition = group.log.getLastPosition();
@@ -157,7 +157,14 @@ final class Recovery {
         Set<Integer> nodes = getPresumedVoters();
         nodes.remove(host.nodeId);
         nodes.removeAll(answers.keySet());
+        nodes.addAll(listMissingWitnesses());
         return List.copyOf(nodes);
+    }
+
+    private List<Integer> listMissingWitnesses() {
+        return hasEnoughAnswers() || group.isFounding()
+                ? List.of()
+                : host.soleVoter.listMissingWitnesses(getLatestMembership(findBest(answers.values())));
     }
 
     /** Collects the evidence from which an operator is told why this replica waits. */
@@ -184,6 +191,7 @@ final class Recovery {
                 waiting.addSilentNodes(node);
             }
         }
+        waiting.addAllSilentNodes(listMissingWitnesses());
         describeKeptStores(waiting);
         return waiting.setTrustResumes(group.getLeader() == 0 && canTrustDisk()).build();
     }
@@ -344,7 +352,8 @@ final class Recovery {
             if (reachesReportedCommit(getPosition(best))
                     && group.keptCommits.reachesOwnCommit(getPosition(best))
                     && !isAmbiguous(best)
-                    && host.soleVoter.allowsRecovery(getLatestMembership(best), best.getLastIndex(), subset.keySet())
+                    && host.soleVoter.allowsRecovery(
+                            getLatestMembership(best), group.isFounding() && best.getLastIndex() <= 1, subset.keySet())
                     && areSufficient(subset, best)) {
                 if (isResuming()) {
                     // These peers allow an ordinary recovery, which needs no coordinator.

@@ -66,6 +66,7 @@ public final class ServerNode implements Endpoint {
     private final ReplicaSizes replicaSizes;
     private final RetainedShards retainedShards;
     private Consumer<Topology> topologyListener = topology -> {};
+    private List<Integer> savedCoordinators = List.of();
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
@@ -115,6 +116,7 @@ public final class ServerNode implements Endpoint {
         if (stored != null) {
             server.directory().setTopology(Protos.parse(Topology.parser(), stored));
         }
+        savedCoordinators = Topologies.listCoordinators(getTopology());
         publishTopology();
         raftHost.start();
         shards.applyTopology(getTopology(), raftHost);
@@ -350,9 +352,9 @@ public final class ServerNode implements Endpoint {
         server.directory().setTopology(topology);
         raftHost.getNodeStore().put(TOPOLOGY_KEY, topology.toByteArray());
         publishTopology();
+        raftHost.requestFlush(() -> savedCoordinators = Topologies.listCoordinators(topology));
         if (unsavedTopologyCount == 0 && !shards.isChangedBy(topology)) {
             shards.applyTopology(topology, raftHost);
-            raftHost.requestFlush();
             return;
         }
         // Saved first: a restart with an older topology would delete a replica that this one has created.
@@ -431,6 +433,7 @@ public final class ServerNode implements Endpoint {
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
                         .setPlacementDecision(getTopology().getPlacementDecision())
+                        .addAllSavedCoordinators(savedCoordinators)
                         .setDisk(describeDisk())
                         .setTransferLimit(transferControl.describeLimit())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())

@@ -74,6 +74,8 @@ enum Bounds {
     UNCOMMITTED_FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1; commitsAtOnce = false"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
+    FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
+    THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 1; campaigners = 5"),

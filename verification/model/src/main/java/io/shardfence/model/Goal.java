@@ -31,6 +31,7 @@ enum Goal {
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     PAUSED_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PausedMoveIsAcknowledged"),
     PARTIAL_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PartialMoveIsAcknowledged"),
+    SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
     COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
     INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),

@@ -179,6 +179,14 @@ public enum Race implements KnownRace {
             "A replica move that was proposed before a stop begins after it."),
     CLEANUP_IGNORES_MEMBERS(
             Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A stop's cleanup does not wait for replica moves."),
+    SOLE_VOTER_NEEDS_NO_WITNESS(
+            Bounds.FOUR_WITNESSES, "GrownGroupHasNoSoleVoter", "A coordinator whose log has one voter recovers alone."),
+    UNANNOUNCED_PROMOTION(
+            Bounds.FOUR_WITNESSES,
+            "GrownGroupHasNoSoleVoter",
+            "A second coordinator votes before the servers know it."),
+    UNSAVED_ANNOUNCEMENT(
+            Bounds.FOUR_WITNESSES, "GrownGroupHasNoSoleVoter", "A server names a coordinator that is not on its disk."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     RESUME_SKIPS_CHECK(Bounds.THREE_RESTORERS, "UserRowsAreKept", "A resumed restore skips the check for rows."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),

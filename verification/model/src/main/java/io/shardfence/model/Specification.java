@@ -14,6 +14,7 @@ enum Specification {
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     PAUSE("pause.pml", "VOTERS 5"),
+    GROWTH("growth.pml", "SERVERS 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     BRANCHES_WITH_THREE_NODES("branches.pml", "NODES 3"),
     BRANCHES_WITH_FIVE_NODES("branches.pml", "NODES 5"),

@@ -17,6 +17,7 @@ final class Workspace implements AutoCloseable {
             "explore.pml",
             "membership.pml",
             "pause.pml",
+            "growth.pml",
             "rebuild.pml",
             "replacement.pml",
             "tables.pml",

@@ -8,6 +8,7 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -31,7 +32,8 @@ class SoleCoordinatorTest {
     enum Evidence {
         CLUSTER_FILE,
         COORDINATORS,
-        SERVER
+        SERVER,
+        NONE
     }
 
     @ParameterizedTest
@@ -46,7 +48,7 @@ class SoleCoordinatorTest {
 
         founder.replaceDisk(oldDisk);
         List<Integer> unreachableNodes = switch (evidence) {
-            case CLUSTER_FILE -> List.of(2, 3, 4);
+            case CLUSTER_FILE, NONE -> List.of(2, 3, 4);
             case COORDINATORS -> List.of(2);
             case SERVER -> ADDED_NODES;
         };
@@ -63,6 +65,51 @@ class SoleCoordinatorTest {
     }
 
     @Test
+    void serverThatHearsNoCoordinatorNamesThoseOfItsDisk() {
+        simulation.startCluster();
+        simulation.getScheduler().runFor(20_000);
+        FakeDisk oldDisk = founder.getDisk().copy();
+        ClusterSpec oldFile = cluster.getClusterFile();
+        addCoordinators();
+
+        founder.replaceDisk(oldDisk);
+        cluster.getNode(2).getProcess().powerOff();
+        cluster.getNetwork().isolateNodes(List.of(1, 2));
+        cluster.setClusterFile(oldFile);
+        founder.start();
+        cluster.getNode(2).start();
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(founder.getRaftHost().getElectionCount()).isZero();
+    }
+
+    @Test
+    void secondVoterWaitsUntilTheServerKnowsIt() {
+        simulation.startCluster();
+        cluster.getNetwork().isolateNodes(List.of(2));
+        addCoordinators();
+        assertThat(countVoters()).isOne();
+
+        cluster.getNetwork().unblockAllLinks();
+        simulation.waitUntil("all are voters", () -> countVoters() == 3);
+    }
+
+    @Test
+    void restartNamesTheServerThatItWaitsFor() {
+        simulation.startCluster();
+        cluster.getNode(2).getProcess().crash();
+        founder.getProcess().crash();
+        founder.start();
+        simulation.getScheduler().runFor(20_000);
+        assertThat(founder.getRaftHost().getWaitingReplicas())
+                .singleElement()
+                .matches(waiting -> waiting.getMissingNodesList().equals(List.of(2)) && waiting.getTrustResumes());
+
+        founder.getRaftHost().trustDisks();
+        simulation.requireOutcome(Commands.createStop("stop", "audit"), OUTCOME_STATUS_OK);
+    }
+
+    @Test
     void removedCoordinatorsInTheClusterFileAreNotAwaited() {
         simulation.startCluster();
         addCoordinators();
@@ -73,6 +120,13 @@ class SoleCoordinatorTest {
         }
 
         restartFounderAndStop();
+    }
+
+    private long countVoters() {
+        return founder.getRaftHost().describeLedGroups().stream()
+                .flatMap(group -> group.getMembersList().stream())
+                .filter(MemberHealth::getVoter)
+                .count();
     }
 
     private void restartFounderAndStop() {
