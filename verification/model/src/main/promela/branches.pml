@@ -18,16 +18,18 @@ byte maxLostElections = 2; /* before the restore */
 byte maxElections = 2;     /* after it */
 byte maxRestarts = 1;
 byte campaigners = 31;     /* bit set */
+bool trustsDisks;
 byte earlyNodes;           /* bit set: their snapshots precede everything */
 
 mtype = {
   ServedEntrySurvives,
   AcknowledgedEntryIsHeld,
-  LateReplicaIsRebuilt, LateReplicaWins /* reachability goals */
+  LateReplicaIsRebuilt, LateReplicaWins, TrustedReplicaYields /* reachability goals */
 };
 mtype = {
   term_identifies_entry,    /* logs match if their terms and indexes do */
   late_log_wins_vote,       /* a vote compares only the ends of the logs */
+  restarted_peer_wins,      /* a trusted replica yields to a log that has committed nothing since its start */
   unconfirmed_branch_serves /* a leader serves once it alone knows that its branch is committed */
 };
 
@@ -42,7 +44,8 @@ typedef Replica {
   byte log;
   byte commit;
   byte heardNodes; /* bit set: since its start, itself included */
-  bool isLeader
+  bool isLeader;
+  bool hasServed   /* since its start; tracked only if trustsDisks */
 }
 typedef Disk { byte term; byte log; byte commit }
 
@@ -145,6 +148,8 @@ inline ReceiveMessage(n, sender) {
   (entries[replicas[n].log].term == entries[replicas[leader].log].term \
    && entries[replicas[n].log].index == entries[replicas[leader].log].index)
 
+#define isServing(leader) (replicas[leader].commit == replicas[leader].log && !CONTAINS(branches, replicas[leader].log))
+
 inline Append(n, leader) {
   printf("STEP Append node=%d leader=%d\n", n, leader);
   receiveTerm(n, leader);
@@ -152,6 +157,7 @@ inline Append(n, leader) {
   :: HAS_RACE(term_identifies_entry) && hasSameEnd(n, leader)
   :: else -> replicas[n].log = replicas[leader].log; raiseCommit(n, replicas[leader].commit)
   fi;
+  replicas[n].hasServed = trustsDisks && (replicas[n].hasServed || isServing(leader));
   check(AcknowledgedEntryIsHeld, replicas[n].log == replicas[leader].log)
 }
 
@@ -177,6 +183,7 @@ inline Commit(n) {
      :: else ->
         check(ServedEntrySurvives, hasEntry(replicas[n].log, servedEntry));
         markGoal(LateReplicaWins, (entries[replicas[n].log].ancestors & lostEntries) != 0);
+        replicas[n].hasServed = trustsDisks;
         servedEntry = replicas[n].log
      fi
   :: else
@@ -184,7 +191,6 @@ inline Commit(n) {
 }
 
 /* The leader commits a new entry without the replica, which then takes a snapshot. */
-#define hasServed(leader) (replicas[leader].commit == replicas[leader].log && !CONTAINS(branches, replicas[leader].log))
 inline Rebuild(n, leader) {
   countHolders(leader);
   if
@@ -199,6 +205,18 @@ inline Rebuild(n, leader) {
   fi
 }
 
+/* recover --trust-disks. The entries that the replica would give up must include none that was served. */
+#define hasConflict(n, peer) \
+  (isAtLeastAsNew(replicas[peer].log, replicas[n].log) -> hasDiverged(n, peer) : hasDiverged(peer, n))
+#define canYield(n, peer) \
+  (trustsDisks && isRestored && hasConflict(n, peer) && hasCommittedBranches(replicas[peer].log, n) \
+   && (replicas[peer].hasServed || HAS_RACE(restarted_peer_wins)))
+inline Yield(n, peer) {
+  printf("STEP Yield node=%d peer=%d\n", n, peer);
+  markGoal(TrustedReplicaYields, true);
+  check(ServedEntrySurvives, hasEntry(replicas[peer].log, servedEntry) || !hasEntry(replicas[n].log, servedEntry))
+}
+
 /* ---- Faults ---- */
 
 /* The commit index is lost, except for what the log confirms. */
@@ -206,6 +224,7 @@ inline Restart(n) {
   printf("STEP Restart node=%d\n", n);
   restartCount++;
   replicas[n].isLeader = false;
+  replicas[n].hasServed = false;
   replicas[n].heardNodes = BIT(n);
   replicas[n].commit = entries[replicas[n].log].confirmed
 }
@@ -232,6 +251,7 @@ inline RestoreVolumes() {
     replicas[each].commit = snapshots[each].commit;
     replicas[each].heardNodes = BIT(each);
     replicas[each].isLeader = false;
+    replicas[each].hasServed = false;
     snapshots[each].term = 0;
     snapshots[each].log = 0;
     snapshots[each].commit = 0
@@ -254,7 +274,8 @@ proctype Link(byte n; byte sender) {
   do
   :: ACTION(!CONTAINS(replicas[n].heardNodes, sender) && NODES == 3, ReceiveMessage(n, sender))
   :: ACTION(follows(n, sender) && !hasDiverged(n, sender), Append(n, sender))
-  :: ACTION(follows(n, sender) && hasDiverged(n, sender) && hasServed(sender), Rebuild(n, sender))
+  :: ACTION(follows(n, sender) && hasDiverged(n, sender) && isServing(sender), Rebuild(n, sender))
+  :: ACTION(canYield(n, sender), Yield(n, sender))
   od
 }
 

@@ -16,15 +16,45 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
         WaitingGroup.Builder group = WaitingGroup.newBuilder()
                 .setGroup(Groups.formatName(waiting.getGroup()))
                 .setNode(nodeNames.apply(node));
-        if (waiting.getUnreachedCommitIndex() == 0
-                && (waiting.getCatchingUp() || waiting.getMissingNodesCount() == 0)) {
+        List<Integer> missingNodes = listMissingNodes(node, waiting);
+        if (waiting.getUnreachedCommitIndex() == 0 && (waiting.getCatchingUp() || missingNodes.isEmpty())) {
             return group.setRemedy("none needed: it is catching up").build();
         }
-        // If all peers have answered, only the damaged stores have the missing entries.
-        (waiting.getMissingNodesCount() > 0 ? waiting.getMissingNodesList() : waiting.getDamagedNodesList())
-                .forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
+        missingNodes.forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
         waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk)));
         return group.setRemedy(describeRemedy(node, waiting)).build();
+    }
+
+    private static List<Integer> listMissingNodes(int node, WaitingReplica waiting) {
+        if (waiting.getMissingNodesCount() > 0) {
+            return waiting.getMissingNodesList();
+        } else if (waiting.getUnreachedCommitIndex() > 0) {
+            // All peers have answered, and only the damaged stores have the missing entries.
+            return waiting.getDamagedNodesList();
+        } else if (waiting.getDivergedNodesCount() > 0) {
+            return waiting.getSilentNodesList();
+        }
+        return waiting.getLacksSource()
+                ? waiting.getDisksList().stream()
+                        .map(DiskEvidence::getNode)
+                        .filter(peer -> peer != node)
+                        .toList()
+                : List.of();
+    }
+
+    private String describeConflict(WaitingReplica waiting, List<Integer> stopped) {
+        String problem = waiting.getLacksSource()
+                ? "its disk is from during a rebuild, and no peer that has answered has the state that it was fetching"
+                : "its log has diverged from that of " + joinNames(waiting.getDivergedNodesList());
+        String start = stopped.isEmpty()
+                ? "; check that each peer runs on its latest disk; if so, or after a restore of volumes, "
+                : "; start " + joinNames(stopped) + "; if that is impossible, ";
+        return waiting.getRebuildSource() != 0 && waiting.getTrustResumes()
+                ? problem + start + TRUST_COMMAND + " rebuilds it from " + nodeNames.apply(waiting.getRebuildSource())
+                        + ", and gives up its later entries"
+                : problem + start + "empty the data directory of the node whose later entries are to be given up"
+                        + " (after a restore of volumes, the one that started late), start it, and run "
+                        + TRUST_COMMAND;
     }
 
     private String describeKeptStores(WaitingReplica waiting, List<Integer> stopped) {
@@ -53,6 +83,9 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                 .toList();
         if (waiting.getDamagedNodesCount() > 0 && (unanswering.isEmpty() || waiting.getUnreachedCommitIndex() > 0)) {
             return describeKeptStores(waiting, stopped);
+        }
+        if (unanswering.isEmpty() && (waiting.getLacksSource() || waiting.getDivergedNodesCount() > 0)) {
+            return describeConflict(waiting, stopped);
         }
         if (!unanswering.isEmpty() && stopped.isEmpty()) {
             return "it waits for " + joinNames(unanswering)

@@ -1,6 +1,7 @@
 package io.shardfence.raft;
 
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftBranch;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,15 @@ final class BranchHistory {
         return branches.contains(newest)
                 || (branches.size() == Limits.MAX_BRANCH_COUNT
                         && newest.getIndex() < branches.get(0).getIndex());
+    }
+
+    /** Returns whether a log with {@code branches} has other ones up to the index of {@code committed} than that entry. */
+    static boolean contradicts(List<RaftBranch> branches, RaftAppliedState committed) {
+        List<RaftBranch> earlierBranches = branches.stream()
+                .filter(branch -> branch.getIndex() <= committed.getIndex())
+                .toList();
+        return !containsAll(branches, committed.getBranchesList())
+                || !containsAll(committed.getBranchesList(), earlierBranches);
     }
 
     /** Returns the newest branches up to {@code index}, which must be at least the applied index. */

@@ -36,12 +36,8 @@ final class Divergence {
 
     /** Returns whether {@code committed} is an entry that the log of {@code leadership} lacks, as far as that shows. */
     static boolean contradicts(RaftLeadership leadership, long leadershipId, RaftAppliedState committed) {
-        List<RaftBranch> leaderBranches = leadership.getBranchesList().stream()
-                .filter(branch -> branch.getIndex() <= committed.getIndex())
-                .toList();
         return (committed.getIndex() >= leadership.getFirstIndex() && committed.getTerm() != leadershipId)
-                || !BranchHistory.containsAll(leadership.getBranchesList(), committed.getBranchesList())
-                || !BranchHistory.containsAll(committed.getBranchesList(), leaderBranches);
+                || BranchHistory.contradicts(leadership.getBranchesList(), committed);
     }
 
     void recordTerm(int peer, long term) {

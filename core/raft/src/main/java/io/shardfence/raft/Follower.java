@@ -190,6 +190,7 @@ final class Follower {
     /** Acknowledges nothing, not even a read. A leader whose own history has lost thereby loses its quorum. */
     private void reportDivergence(RaftAppend append) {
         diverged = true;
+        group.conflicts.onContradiction();
         receivedIndex = 0;
         readSequence = 0;
         if (append.hasRebuildFloor()) {

@@ -36,6 +36,7 @@ final class RaftGroup implements Replica {
     final Recovery recovery;
     final Revocation revocation;
     final Divergence divergence;
+    final LogConflicts conflicts;
     final SnapshotSender snapshotSender;
     final SnapshotReceiver snapshotReceiver;
     final IntactCopies intactCopies;
@@ -65,6 +66,7 @@ final class RaftGroup implements Replica {
         recovery = new Recovery(this, host);
         revocation = new Revocation(this, host);
         divergence = new Divergence(this, host);
+        conflicts = new LogConflicts(this, host);
         snapshotSender = new SnapshotSender(this, host);
         snapshotReceiver = new SnapshotReceiver(this, host, checkpoint.getRebuild());
         intactCopies = new IntactCopies(this, host);
@@ -395,6 +397,7 @@ final class RaftGroup implements Replica {
         long previousIndex = state.commitIndex;
         if (index > previousIndex) {
             state.commitIndex = index;
+            conflicts.onCommit(index);
             if (log.memberships.getAt(index).getIndex() > previousIndex) {
                 // A later recovery then need not wait for the voters of the previous membership.
                 saveState();

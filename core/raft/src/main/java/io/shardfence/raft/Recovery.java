@@ -58,6 +58,9 @@ final class Recovery {
      */
     private RaftAppliedState reportedCommit = RaftAppliedState.getDefaultInstance();
 
+    /** An operator has trusted this disk, which first gives up its log for a peer's snapshot. */
+    private boolean isTrustDeferred;
+
     private int unsyncedSaveCount;
     private int retryCount;
     private long nextRetryMs;
@@ -172,7 +175,7 @@ final class Recovery {
         WaitingReplica.Builder waiting = WaitingReplica.newBuilder()
                 .setGroup(group.id)
                 .addAllMissingNodes(getMissingNodes())
-                .setCatchingUp(hasEnoughAnswers() && group.getLeader() != 0);
+                .setCatchingUp(isTrustDeferred || (hasEnoughAnswers() && group.getLeader() != 0));
         Map<Integer, RaftRecoveryReply> disks = new TreeMap<>(answers);
         disks.put(
                 host.nodeId,
@@ -192,21 +195,37 @@ final class Recovery {
             }
         }
         waiting.addAllSilentNodes(listMissingWitnesses());
+        waiting.addAllDivergedNodes(group.conflicts.listDivergedNodes(answers))
+                .setLacksSource(lacksSource() && !answers.isEmpty())
+                .setRebuildSource(group.conflicts.findRebuildSource(answers));
         describeKeptStores(waiting);
         return waiting.setTrustResumes(group.getLeader() == 0 && canTrustDisk()).build();
     }
 
-    /** Returns whether the live voters are a quorum with some log, which has every entry that damaged stores call committed. */
+    /**
+     * Returns whether the live voters that can follow one log are a quorum, and that log has every entry that damaged stores
+     * call committed.
+     */
     boolean canTrustDisk() {
-        List<Integer> voters = List.copyOf(getPresumedVoters());
+        boolean yields = group.conflicts.findRebuildSource(answers) != 0;
         return !isComplete()
+                && (yields || !lacksSource())
                 && findBestLiveAnswer().getMembershipsCount() > 0
-                && Quorums.hasQuorum(voters, node -> hasEmptyDisk(node) || host.peers.isAlive(node))
+                && hasLiveQuorumWithout(yields ? List.of() : group.conflicts.listDivergedNodes(answers))
                 && describeKeptStores(WaitingReplica.newBuilder()).getUnreachedCommitIndex() == 0;
     }
 
     /** Treats the answers of the live peers as enough. It requires {@link #canTrustDisk}. */
     void trustDisk() {
+        RaftRecoveryReply source = answers.get(group.conflicts.findRebuildSource(answers));
+        if (source != null) {
+            if (isResuming()) {
+                createIncarnation();
+            }
+            isTrustDeferred = true;
+            group.divergence.confirm(source.getOwnCommit());
+            return;
+        }
         answers.keySet().removeIf(node -> !host.peers.isAlive(node));
         RaftRecoveryReply best = findBest(answers.values());
         LOG.warn("node {} trusts its disk for group {} without nodes {}", host.nodeId, group.id, getMissingNodes());
@@ -216,6 +235,25 @@ final class Recovery {
             createIncarnation();
         }
         acceptFloor(best);
+    }
+
+    private boolean hasLiveQuorumWithout(List<Integer> excludedNodes) {
+        return Quorums.hasQuorum(
+                List.copyOf(getPresumedVoters()),
+                node -> (hasEmptyDisk(node) || host.peers.isAlive(node)) && !excludedNodes.contains(node));
+    }
+
+    /** A replica whose log cannot serve goes on waiting, so that {@code status} names it and an operator can trust it. */
+    private boolean isBlockedByLog() {
+        List<Integer> divergedNodes = hasEnoughAnswers() ? List.of() : group.conflicts.listDivergedNodes(answers);
+        return lacksSource()
+                || (!divergedNodes.isEmpty()
+                        && (group.conflicts.findRebuildSource(answers) != 0 || !hasLiveQuorumWithout(divergedNodes)));
+    }
+
+    /** Such a log must not become a floor or win an election: no replica could apply it. */
+    private boolean lacksSource() {
+        return !hasEnoughAnswers() && group.conflicts.lacksSource(answers.values());
     }
 
     private WaitingReplica.Builder describeKeptStores(WaitingReplica.Builder waiting) {
@@ -251,7 +289,7 @@ final class Recovery {
             nextRetryMs = Math.min(nextRetryMs, host.getNowMs() + RETRY_MS);
         }
         // An empty disk knows nothing, until its own recovery has found the log that it stands in for.
-        if ((!group.state.initialized && !hasEnoughAnswers()) || !unansweredPeers.add(peer)) {
+        if ((!group.state.initialized && !hasEnoughAnswers()) || lacksSource() || !unansweredPeers.add(peer)) {
             return;
         }
         RaftRecoveryReply.Builder reply = (group.state.initialized ? describeOwnLog() : findBest(List.of(floor)))
@@ -262,6 +300,7 @@ final class Recovery {
                         .setOverrodeReceiver(group.keptCommits.isOverridden(peer))
                         .setKnowsStarts(hasEnoughAnswers() || hasGrantedToken())
                         .setDiskStatus(getDiskStatus());
+        group.conflicts.addComparison(request, reply);
         group.saveState(() -> {
             unansweredPeers.remove(peer);
             group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryReply(reply));
@@ -297,6 +336,7 @@ final class Recovery {
         }
         if (group.state.initialized) {
             phase = Phase.COMPLETE;
+            isTrustDeferred = false;
             recoveredIndex = group.log.getLastIndex();
             answers.clear();
             reportedCommit = RaftAppliedState.getDefaultInstance();
@@ -316,6 +356,12 @@ final class Recovery {
         if (isResuming()) {
             resumeIfProved();
         }
+        if (isTrustDeferred && !group.divergence.isConfirmed() && !group.snapshotReceiver.isReplacingLog()) {
+            isTrustDeferred = false;
+            if (canTrustDisk()) {
+                trustDisk();
+            }
+        }
         if (!isComplete() && host.getNowMs() >= nextRetryMs) {
             evaluateAnswers();
             askPeers();
@@ -332,6 +378,7 @@ final class Recovery {
         RaftRecoveryRequest.Builder request =
                 RaftRecoveryRequest.newBuilder().setRequestId(requestId).setEmptyDisk(!group.state.initialized);
         group.keptCommits.addOwnCommit(request);
+        group.conflicts.addEntries(request);
         for (int node : nodes) {
             group.send(node, Lane.CONTROL, group.createMessageWithIncarnations().setRecoveryRequest(request));
         }
@@ -341,6 +388,9 @@ final class Recovery {
     /** Any sufficient set of answers is safe, so this takes the one with the lowest floor. */
     private void evaluateAnswers() {
         discardForeignCommit();
+        if (isBlockedByLog()) {
+            return;
+        }
         List<Map.Entry<Integer, RaftRecoveryReply>> sorted = new ArrayList<>(answers.entrySet());
         sorted.sort(Comparator.comparing(answer -> getPosition(answer.getValue())));
         Map<Integer, RaftRecoveryReply> subset = new TreeMap<>();
@@ -415,6 +465,11 @@ final class Recovery {
         RaftMembership membership = group.log.memberships.getLatest();
         if (getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_USED) {
             startNewIncarnation();
+        } else if (isBlockedByLog()) {
+            if (answers.values().stream().anyMatch(RaftRecoveryReply::getHasServed)) {
+                // A resuming replica ignores the leader, which must rebuild it.
+                startNewIncarnation();
+            }
         } else if (hasGrantedToken()
                 && getLatestMembership(findBest(answers.values())).equals(membership)
                 && membership.getVotersList().contains(host.nodeId)
@@ -527,7 +582,7 @@ final class Recovery {
         return voters;
     }
 
-    private static LogPosition getPosition(RaftRecoveryReply reply) {
+    static LogPosition getPosition(RaftRecoveryReply reply) {
         return new LogPosition(reply.getLastTerm(), reply.getLastIndex());
     }
 

@@ -156,6 +156,67 @@ class DivergenceTest {
         assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
     }
 
+    /** The late replica's term is below, equal to and above the restored group's. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 6})
+    void trustedLateReplicaYieldsToTheOnlySurvivor(int electionCount) {
+        startLateReplicaBesideDeadVoter(electionCount);
+        assertThat(cluster.getNode(3).host.getWaitingReplicas())
+                .singleElement()
+                .matches(waiting -> waiting.getRebuildSource() == 2 && waiting.getTrustResumes());
+
+        cluster.getNode(3).host.trustDisks();
+
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+        assertThat(cluster.getNode(3).disk.getArchiveNames()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 6})
+    void trustIsRefusedIfBothHistoriesHaveRestarted(int electionCount) {
+        startLateReplicaBesideDeadVoter(electionCount);
+        cluster.restartNode(2);
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(cluster.getNode(2).host.canTrustDisk(GROUP)).isFalse();
+        assertThat(cluster.getNode(3).host.canTrustDisk(GROUP)).isFalse();
+        assertThat(cluster.getNode(3).host.getWaitingReplicas().get(0).getDivergedNodesList())
+                .containsExactly(2);
+
+        cluster.restartWithEmptyDisk(3);
+        cluster.scheduler.runFor(5_000);
+        List.of(2, 3).forEach(node -> cluster.getNode(node).host.trustDisks());
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+    }
+
+    /** The digits are the nodes that trust their disks, in that order. */
+    @ParameterizedTest
+    @ValueSource(strings = {"3", "12", "123", "321"})
+    void groupWhoseLatestVolumeIsFromARebuildResumesWhenTrusted(String trustingNodes) {
+        restoreVolumeFromARebuild();
+        startNodes(1, 2, 3);
+        cluster.scheduler.runFor(5_000);
+        assertThat(cluster.getNode(3).host.getWaitingReplicas())
+                .singleElement()
+                .matches(waiting -> waiting.getLacksSource() && waiting.getTrustResumes());
+
+        trustingNodes.chars().forEach(digit -> cluster.getNode(digit - '0').host.trustDisks());
+
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+    }
+
+    @Test
+    void replicaInARebuildIsNotTrustedWhileItsSourceMayBeDown() {
+        restoreVolumeFromARebuild();
+        startNodes(2, 3);
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(cluster.getNode(3).host.canTrustDisk(GROUP)).isFalse();
+    }
+
     @Test
     void electionWithEveryMemberPresentStartsNoBranch() {
         cluster = TestCluster.createFormed(3);
@@ -164,6 +225,31 @@ class DivergenceTest {
         cluster.commitCommands(1);
 
         assertThat(cluster.getProbeCount(RaftProbe.BRANCH_STARTED)).isZero();
+    }
+
+    private void startLateReplicaBesideDeadVoter(int electionCount) {
+        restoreTwoOfThree(electionCount);
+        cluster.commitCommands(5);
+        cluster.waitForEqualStates();
+        cluster.crashNode(1);
+        cluster.scheduler.runFor(3_000);
+        startNodes(3);
+        cluster.scheduler.runFor(5_000);
+    }
+
+    private void restoreVolumeFromARebuild() {
+        cluster = TestCluster.createFormed(3, TestCluster.TINY_OPTIONS);
+        long digest = cluster.getHistory(GROUP).getServedDigest();
+        List.of(1, 2).forEach(this::copyDisk);
+        cluster.commitCommands(50);
+        cluster.scheduler.runFor(20_000);
+        cluster.dropMessages(
+                (sender, receiver, message) -> message.getSnapshotRequest().hasPull() && disks.size() < 3);
+        cluster.getReplica(3).requestRebuild();
+        cluster.waitUntil(() -> !cluster.getReplica(3).applier.hasState());
+        cluster.scheduler.runFor(500);
+        copyDisk(3);
+        cluster.prepareVolumeRestore(digest);
     }
 
     /** Nodes 1 and 2 start from disks that hold a revocation of node 3, whose disk is newer. */

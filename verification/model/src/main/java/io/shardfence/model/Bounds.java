@@ -79,6 +79,9 @@ enum Bounds {
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 1; campaigners = 5"),
+    TRUSTED_VOLUMES(
+            Specification.BRANCHES_WITH_THREE_NODES,
+            "earlyNodes = 3; campaigners = 5; maxLostElections = 1; trustsDisks = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),

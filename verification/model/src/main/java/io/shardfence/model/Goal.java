@@ -43,6 +43,7 @@ enum Goal {
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
     LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
     LATE_REPLICA_IS_REBUILT(Bounds.RESTORED_VOLUMES, "LateReplicaIsRebuilt"),
+    TRUSTED_REPLICA_YIELDS(Bounds.TRUSTED_VOLUMES, "TrustedReplicaYields"),
     LATE_REPLICA_WINS(Bounds.RESTORED_VOLUMES, "LateReplicaWins");
 
     private final Bounds bounds;

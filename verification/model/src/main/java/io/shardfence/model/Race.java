@@ -187,6 +187,10 @@ public enum Race implements KnownRace {
             "A second coordinator votes before the servers know it."),
     UNSAVED_ANNOUNCEMENT(
             Bounds.FOUR_WITNESSES, "GrownGroupHasNoSoleVoter", "A server names a coordinator that is not on its disk."),
+    RESTARTED_PEER_WINS(
+            Bounds.TRUSTED_VOLUMES,
+            "ServedEntrySurvives",
+            "A trusted replica yields to a peer that has committed nothing since its start."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     RESUME_SKIPS_CHECK(Bounds.THREE_RESTORERS, "UserRowsAreKept", "A resumed restore skips the check for rows."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
