@@ -9,6 +9,7 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.wire.FormationPermit;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftCheckpoint;
@@ -304,6 +305,14 @@ public final class RaftHost {
             host.replacement.preventDeletion();
         }
         groups.forEach(group -> group.recovery.trustDisk());
+    }
+
+    /** Lets the replica go on without its missing peers, unless it has begun another recovery since it was permitted to. */
+    public void onFormationPermit(FormationPermit permit) {
+        RaftGroup group = host.groups.get(permit.getShard());
+        if (group != null && group.recovery.getRequestId() == permit.getRequestId() && group.recovery.canTrustDisk()) {
+            group.recovery.trustDisk();
+        }
     }
 
     /** Returns this node's unreplicated store, which is durable after a flush. It may be used before {@link #start}. */

@@ -127,6 +127,10 @@ final class Recovery {
         }
     }
 
+    long getRequestId() {
+        return requestId;
+    }
+
     boolean isResuming() {
         return phase == Phase.RESUMING;
     }
@@ -174,6 +178,7 @@ final class Recovery {
     WaitingReplica describeWait() {
         WaitingReplica.Builder waiting = WaitingReplica.newBuilder()
                 .setGroup(group.id)
+                .setRequestId(requestId)
                 .addAllMissingNodes(getMissingNodes())
                 .setCatchingUp(isTrustDeferred || (hasEnoughAnswers() && group.getLeader() != 0));
         Map<Integer, RaftRecoveryReply> disks = new TreeMap<>(answers);

@@ -205,6 +205,7 @@ public final class ServerNode implements Endpoint {
             }
             case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
             case TOKEN_REDEMPTION -> raftHost.getShutdownTokens().onReply(message.getTokenRedemption());
+            case FORMATION_PERMIT -> raftHost.onFormationPermit(message.getFormationPermit());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {
                 // The rest is for the router that shares this process.

@@ -43,6 +43,7 @@ public final class Leader implements StateListener {
     private final CopyRateRecorder rateRecorder;
     private final TopologyDriver topologyDriver;
     private final TopologyPublisher topologyPublisher;
+    private final FormationPermits formationPermits;
     private final CommandHandler commands;
     private final StopGrace stopGrace;
     private final HoldExpiry holdExpiry;
@@ -79,6 +80,7 @@ public final class Leader implements StateListener {
         topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates);
         splitter = new ChunkSplitter(context, proposer, operationRates);
         topologyPublisher = new TopologyPublisher(context);
+        formationPermits = new FormationPermits(context);
 
         holdExpiry = new HoldExpiry(context, proposer);
         commands = new CommandHandler(context, proposer, directives, moves, capacity, removals);
@@ -203,6 +205,7 @@ public final class Leader implements StateListener {
     public void onHeartbeat(int node, ServerHeartbeat heartbeat) {
         rollbackDetector.onHeartbeat(node, heartbeat);
         topologyPublisher.onHeartbeat(node, heartbeat);
+        formationPermits.onHeartbeat(node, heartbeat);
     }
 
     public void redeemToken(int node, TokenRedemption request) {

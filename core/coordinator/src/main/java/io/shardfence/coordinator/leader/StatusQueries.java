@@ -218,7 +218,6 @@ record StatusQueries(
                         .or(() -> Optional.of("outside the daily windows"));
     }
 
-    /** Other founders would be unsafe while the first ones may elect a leader, so only an operator can end this wait. */
     private Optional<String> explainBlockedFormation() {
         return context.state().getTopology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING)
@@ -238,7 +237,7 @@ record StatusQueries(
                 shard.getReplicasCount() - silentFounders.size() >= Groups.getQuorumSize(shard.getReplicasCount());
         return Optional.of("shard " + shard.getId() + " cannot form without " + String.join(" and ", silentFounders)
                 + (hasQuorum
-                        ? "; start that server or, if it is lost, run `shardfence recover --trust-disks`, which loses nothing in a forming shard"
+                        ? " until that server is started, is being removed, or has been silent for the repair timeout"
                         : ", which must be started"));
     }
 
