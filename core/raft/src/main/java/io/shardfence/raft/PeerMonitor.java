@@ -41,15 +41,19 @@ final class PeerMonitor {
         return node == host.nodeId || getPeer(node).alive;
     }
 
-    /** Returns whether the process of {@code node} seems to have ended without a shutdown token. */
+    /** Returns whether the process of {@code node} seems to have ended. */
     boolean isPresumedDead(int node) {
         if (isAlive(node)) {
             return false;
         }
         Peer peer = getPeer(node);
-        return !peer.sealed
-                && (peer.lastDisconnectMs - Math.max(peer.refusingSinceMs, peer.lastHeardMs) >= DEAD_AFTER_REFUSING_MS
-                        || host.getNowMs() - peer.lastHeardMs >= DEAD_AFTER_SILENCE_MS);
+        return peer.lastDisconnectMs - Math.max(peer.refusingSinceMs, peer.lastHeardMs) >= DEAD_AFTER_REFUSING_MS
+                || host.getNowMs() - peer.lastHeardMs >= DEAD_AFTER_SILENCE_MS;
+    }
+
+    /** Returns whether the last heartbeat of {@code node} announced a clean shutdown. */
+    boolean isSealed(int node) {
+        return getPeer(node).sealed;
     }
 
     /** Returns for how long {@code node} has been alive and willing to lead, or -1 if it is not. */

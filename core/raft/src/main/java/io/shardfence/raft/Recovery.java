@@ -275,6 +275,7 @@ final class Recovery {
 
     void onRequest(int peer, RaftRecoveryRequest request) {
         group.keptCommits.onRequest(peer, request);
+        group.revocation.onPeerStart(peer);
         if (request.getEmptyDisk()) {
             emptyDiskRequestTimesMs.put(peer, host.getNowMs());
         } else {

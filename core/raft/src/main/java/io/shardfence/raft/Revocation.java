@@ -62,8 +62,23 @@ final class Revocation {
         shutdownsByNode.put(peer, new Shutdown(request, group.log.getLastIndex()));
     }
 
+    /** A replica asks for recovery answers after every start, which may use up its token. */
+    void onPeerStart(int peer) {
+        shutdownsByNode.remove(peer);
+    }
+
+    /** Returns null unless {@code node} has left a token for this group. A replica that had not recovered leaves none. */
+    private @Nullable Shutdown findCurrentShutdown(int node) {
+        Shutdown shutdown = shutdownsByNode.get(node);
+        return shutdown != null
+                        && host.peers.isSealed(node)
+                        && shutdown.request().getIncarnation() == group.state.incarnations.get(node)
+                ? shutdown
+                : null;
+    }
+
     private @Nullable RaftRevocation createRequest(int node) {
-        if (host.peers.isPresumedDead(node)) {
+        if (host.peers.isPresumedDead(node) && findCurrentShutdown(node) == null) {
             return RaftRevocation.newBuilder().setNode(node).build();
         }
         Shutdown shutdown = shutdownsByNode.get(node);
@@ -72,19 +87,24 @@ final class Revocation {
 
     void onRequest(int leader, RaftRevocation request) {
         int node = request.getNode();
+        Shutdown shutdown = findCurrentShutdown(node);
         if (isInForce(request, group.log.memberships.getLatest())) {
             saveProof(request);
         } else if (request.getShutdownToken() != 0) {
             // The reply shows that this replica has entered no later term with the vote of that node.
-            group.send(
-                    leader, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationReply(request));
+            sendReply(leader, request);
+        } else if (shutdown != null) {
+            // The leader has missed that shutdown.
+            sendReply(leader, shutdown.request());
         } else if (host.peers.isPresumedDead(node)) {
             group.state.incarnations.revokeIncarnation(node);
             group.saveState();
-            RaftRevocation.Builder reply =
-                    RaftRevocation.newBuilder().setNode(node).setIncarnation(group.state.incarnations.get(node));
-            group.send(
-                    leader, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationReply(reply));
+            sendReply(
+                    leader,
+                    RaftRevocation.newBuilder()
+                            .setNode(node)
+                            .setIncarnation(group.state.incarnations.get(node))
+                            .build());
         }
     }
 
@@ -95,6 +115,13 @@ final class Revocation {
                 .setMembershipIndex(MembershipHistory.getOriginIndex(membership))
                 .build();
         Replicator replicator = leader.getReplicator(peer);
+        if (reply.getShutdownToken() != 0 && findCurrentShutdown(reply.getNode()) == null) {
+            // This equals a late delivery of the announcement. A record of the same token keeps its earlier index.
+            shutdownsByNode.merge(
+                    reply.getNode(),
+                    new Shutdown(reply, group.log.getLastIndex()),
+                    (known, offered) -> known.request().equals(reply) ? known : offered);
+        }
         Shutdown shutdown = shutdownsByNode.get(proof.getNode());
         long requiredIndex = group.state.commitIndex;
         if (proof.getShutdownToken() != 0) {
@@ -171,5 +198,9 @@ final class Revocation {
 
     private void sendRequest(int peer, RaftRevocation request) {
         group.send(peer, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationRequest(request));
+    }
+
+    private void sendReply(int leader, RaftRevocation reply) {
+        group.send(leader, Lane.CONTROL, group.createMessageWithIncarnations().setRevocationReply(reply));
     }
 }

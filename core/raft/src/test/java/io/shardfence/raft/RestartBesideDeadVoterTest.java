@@ -266,4 +266,43 @@ class RestartBesideDeadVoterTest {
         cluster.restartNode(missingNode);
         expectProgress();
     }
+
+    /** With {@code sealedNodeReturns} the token must still be valid. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderThatMissedAShutdownLearnsItsTokenFromTheFollower(boolean sealedNodeReturns) {
+        cluster.scheduler.repeat(100, () -> List.of(1, 2, 3).forEach(cluster::redeemTokens));
+        cluster.network.blockLink(3, 1);
+        cluster.sealNode(3);
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runFor(20_000);
+
+        cluster.crashNode(2);
+        cluster.restartNode(sealedNodeReturns ? 3 : 2);
+
+        cluster.commitCommands(1);
+    }
+
+    /** With {@code hadToken} the peers still know the token of an earlier shutdown. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voterThatShutsDownWithoutATokenIsRevoked(boolean hadToken) {
+        cluster.scheduler.repeat(100, () -> List.of(1, 2, 3).forEach(cluster::redeemTokens));
+        if (hadToken) {
+            cluster.sealNode(3);
+        } else {
+            cluster.crashNode(3);
+        }
+        cluster.commitCommands(5);
+        cluster.dropMessages((sender, receiver, message) -> receiver == 3 && message.hasAppend());
+        cluster.restartNode(3);
+        cluster.waitUntil(() -> cluster.getReplica(3).recovery.hasEnoughAnswers());
+        assertThat(cluster.getReplica(3).recovery.isComplete()).isFalse();
+        cluster.sealNode(3);
+        cluster.scheduler.runFor(20_000);
+
+        cluster.restartNode(2);
+
+        cluster.commitCommands(1);
+    }
 }

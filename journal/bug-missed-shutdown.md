@@ -1,0 +1,15 @@
+# A cleanly stopped server left its groups without a proof
+
+**Found by** a model recording clients under faults (its record-2 and record-4). After SIGTERM of one server, a later crash of a second halted their shards. A `kill -9` in its place did no harm.
+
+**Cause.** A peer whose last heartbeat announced a shutdown was never presumed dead, on the assumption that a token proof stands in for the revocation. Two cases had neither:
+
+- The server was still catching up, and so left no token in that group.
+- The leader had been down during the shutdown. It asked for a plain revocation, which the follower refused for ever.
+
+**Fix.** The exemption from revocation is now per group, and needs a token that was announced since the peer's last start. A follower that has one answers a plain request with it. For the leader that equals a late delivery of the announcement,
+which the token's proof already tolerates. Agreeing to the plain revocation would have been simpler, but voids the token, and with it the restart of that server beside a dead one.
+
+**Cost.** None measured. The model has no presumptions of death, so it is unchanged.
+
+**Tests.** `RestartBesideDeadVoterTest.leaderThatMissedAShutdownLearnsItsTokenFromTheFollower` and `voterThatShutsDownWithoutATokenIsRevoked`.
