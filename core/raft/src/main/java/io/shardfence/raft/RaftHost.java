@@ -172,6 +172,19 @@ public final class RaftHost {
         }
     }
 
+    /**
+     * As {@link #removeGroup}, for a target of {@code targetVersion} that omits this node. If the log has since added it
+     * again for a later target, the replica stays: it may have acknowledged entries.
+     */
+    public void removeGroupUnlessAddedAgain(int group, long targetVersion) {
+        RaftGroup replica = host.groups.get(group);
+        if (replica == null
+                || !replica.getMembers().contains(host.nodeId)
+                || replica.log.memberships.getLatest().getTargetVersion() <= targetVersion) {
+            removeGroup(group);
+        }
+    }
+
     /** Closes the replica, if there is one, and deletes its log and state. */
     public void removeGroup(int group) {
         RaftGroup replica = host.groups.remove(group);

@@ -179,4 +179,21 @@ class MembershipTest {
                 .distinct()
                 .toList();
     }
+
+    @Test
+    void replicaThatWasAddedAgainSurvivesTheLateNewsOfItsRemoval() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        RaftGroup leader = cluster.getReplica(1);
+        cluster.getNode(4).host.joinGroup(GROUP, List.of(1, 2, 3));
+        leader.setTargetMembers(List.of(1, 2, 4), 0, 5);
+        cluster.waitUntil(leader::hasTargetMembers);
+        leader.setTargetMembers(List.of(1, 2, 3), 0, 7);
+        cluster.waitUntil(leader::hasTargetMembers);
+
+        cluster.getNode(3).host.removeGroupUnlessAddedAgain(GROUP, 6);
+        cluster.getNode(4).host.removeGroupUnlessAddedAgain(GROUP, 8);
+
+        assertThat(cluster.getNode(3).host.hasGroup(GROUP)).isTrue();
+        assertThat(cluster.getNode(4).host.hasGroup(GROUP)).isFalse();
+    }
 }

@@ -89,7 +89,7 @@ final class HostedShards implements StateMachine.Factory {
         appliedTopology = topology;
         for (ShardInfo info : topology.getShardsList()) {
             if (!isAssigned(info)) {
-                raftHost.removeGroup(info.getId());
+                raftHost.removeGroupUnlessAddedAgain(info.getId(), topology.getVersion());
                 continue;
             }
             if (info.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
