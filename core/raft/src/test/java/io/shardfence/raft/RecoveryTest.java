@@ -39,6 +39,7 @@ class RecoveryTest {
         assertThat(cluster.getNode(2).host.getWaitingReplicas())
                 .containsExactly(WaitingReplica.newBuilder()
                         .setGroup(GROUP)
+                        .setRequestId(cluster.getReplica(2).getIncarnation(2))
                         .addMissingNodes(1)
                         .addSilentNodes(1)
                         .setTrustResumes(true)
