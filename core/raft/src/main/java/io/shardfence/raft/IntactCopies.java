@@ -52,6 +52,10 @@ final class IntactCopies {
         latestOfferedState = RaftAppliedState.getDefaultInstance();
     }
 
+    boolean hasOffers() {
+        return !offers.isEmpty();
+    }
+
     boolean needsOffer(int peer) {
         return !hasOfferedWithin(peer, RENEWAL_INTERVAL_MS);
     }

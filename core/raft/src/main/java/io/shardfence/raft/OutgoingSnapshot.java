@@ -68,7 +68,7 @@ final class OutgoingSnapshot {
         lastProgressMs = lastHeardMs;
     }
 
-    static OutgoingSnapshot createSnapshot(int node, long id, RaftGroup group, HostContext host) {
+    static OutgoingSnapshot createSnapshot(int node, long id, boolean isProofOnly, RaftGroup group, HostContext host) {
         group.applier.saveState();
         RaftOutgoingSnapshot record = RaftOutgoingSnapshot.newBuilder()
                 .setGroup(group.id)
@@ -77,7 +77,8 @@ final class OutgoingSnapshot {
                 .setState(group.applier.getAppliedState())
                 .setRowByteCount(group.applier.getRowByteCount())
                 .build();
-        OutgoingSnapshot outgoing = new OutgoingSnapshot(record, openStoreSnapshot(record, host), group, host);
+        OutgoingSnapshot outgoing =
+                new OutgoingSnapshot(record, openStoreSnapshot(record, isProofOnly, host), group, host);
         // The receiver discards its state on this offer, so a crash here must not take the offered one back.
         host.flusher.request(() -> {
             outgoing.durable = true;
@@ -93,11 +94,11 @@ final class OutgoingSnapshot {
         return outgoing;
     }
 
-    /** A transfer of one table costs less to repeat than a checkpoint does. */
-    private static StoreSnapshot openStoreSnapshot(RaftOutgoingSnapshot record, HostContext host) {
+    /** A transfer of one table costs less to repeat than a checkpoint does, and a proof transfers none. */
+    private static StoreSnapshot openStoreSnapshot(RaftOutgoingSnapshot record, boolean isProofOnly, HostContext host) {
         KeyRange range = new KeyRange(
                 StorageFormat.getGroupPrefix(record.getGroup()), StorageFormat.getGroupEnd(record.getGroup()));
-        if (record.getRowByteCount() <= host.budget.tableBytes()) {
+        if (isProofOnly || record.getRowByteCount() <= host.budget.tableBytes()) {
             return host.stateStore.openSnapshot(range);
         }
         host.flusher.commitBatch();

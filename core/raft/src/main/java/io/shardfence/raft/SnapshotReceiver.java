@@ -233,6 +233,11 @@ final class SnapshotReceiver {
         return countActiveReceivers(other -> true) < MAX_ACTIVE_GROUPS_PER_HOST;
     }
 
+    /** The offers of all groups must be valid at once, so their renewals cannot wait for each other. */
+    private boolean isRenewingProof() {
+        return choosePurpose() == Purpose.PROVE_COPY && group.intactCopies.hasOffers();
+    }
+
     private long countActiveReceivers(Predicate<SnapshotReceiver> filter) {
         return host.groups.values().stream()
                 .map(other -> other.snapshotReceiver)
@@ -243,7 +248,7 @@ final class SnapshotReceiver {
 
     /** Asks the members in turn. The leader is first, because its state is the latest. */
     private void requestSnapshot() {
-        if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !hasFreeSlot()) {
+        if (!needsSnapshot() || host.getNowMs() < nextRequestMs || !(hasFreeSlot() || isRenewingProof())) {
             return;
         }
         if (host.storeDamaged && !group.recovery.hasEnoughAnswers()) {

@@ -47,7 +47,10 @@ final class SnapshotSender {
         OutgoingSnapshot snapshot = snapshots.get(node);
         if (snapshot == null || snapshot.id != request.getTransferId()) {
             if (request.hasOpen() && admitRequest(node, request.getOpen())) {
-                snapshots.put(node, OutgoingSnapshot.createSnapshot(node, request.getTransferId(), group, host));
+                snapshots.put(
+                        node,
+                        OutgoingSnapshot.createSnapshot(
+                                node, request.getTransferId(), isProofOnly(request.getOpen()), group, host));
                 group.requestFlush();
             } else if (!request.hasEnd()) {
                 sendEnd(node, request.getTransferId());
@@ -100,10 +103,16 @@ final class SnapshotSender {
                 && earlier == null
                 && !isActive()
                 && !host.isDiskHung()
-                && host.groups.values().stream()
-                                .filter(other -> other.snapshotSender.isActive())
-                                .count()
-                        < MAX_ACTIVE_GROUPS_PER_HOST;
+                && (isProofOnly(open)
+                        || host.groups.values().stream()
+                                        .filter(other -> other.snapshotSender.isActive())
+                                        .count()
+                                < MAX_ACTIVE_GROUPS_PER_HOST);
+    }
+
+    /** Such a request is from {@link IntactCopies}, which declines the offer. Any number of them share one flush. */
+    private static boolean isProofOnly(RaftSnapshotOpen open) {
+        return open.getRequiresRecoveredSource();
     }
 
     private boolean requestVerification() {

@@ -3,6 +3,7 @@ package io.shardfence.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +98,23 @@ class IntactCopiesTest {
 
         assertThat(lagging.getReplica(2).getVoters()).containsExactly(1, 2, 3);
         assertThat(lagging.getReplica(2).intactCopies.hasCopyOnEveryPeer()).isTrue();
+    }
+
+    @Test
+    void serverWithManyGroupsHoldsAllOffersAtOnce() {
+        TestCluster large = new TestCluster(1, 3, RaftOptions.DEFAULT);
+        List<Integer> groups = IntStream.range(0, 100).boxed().toList();
+        groups.forEach(group -> large.bootstrapGroup(group, List.of(1, 2, 3)));
+        large.scheduler.runFor(5_000);
+        TestNode node = large.getNode(2);
+
+        List.of(1, 3).forEach(peer -> large.getNode(peer).disk.setSyncDelayUs(20_000, 50_000));
+
+        node.host.markStoreDamaged();
+        groups.forEach(group -> node.getReplica(group).requestRebuild());
+
+        large.waitUntil(() -> groups.stream()
+                .allMatch(group -> node.getReplica(group).intactCopies.hasCopyOnEveryPeer()));
     }
 
     private void damageStore(int node) {
