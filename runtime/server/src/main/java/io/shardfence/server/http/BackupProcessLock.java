@@ -66,8 +66,11 @@ public final class BackupProcessLock {
     private static void exitProcess(FileLock lock) {
         CompletableFuture.delayedExecutor(BackupLease.EXIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS, Runnable::run)
                 .execute(() -> Runtime.getRuntime().halt(1));
-        System.exit(1);
-        // The garbage collector would close an unreachable channel.
-        Reference.reachabilityFence(lock);
+        try {
+            System.exit(1);
+        } finally {
+            // The garbage collector would close an unreachable channel.
+            Reference.reachabilityFence(lock);
+        }
     }
 }
