@@ -49,7 +49,10 @@ final class CopyReceiver implements StagingQueue.Listener {
     }
 
     static void sendReply(ServerContext server, int peer, CopyRequest request, CopyReply.Builder reply) {
-        reply.setDonor(request.getDonor()).setCopyId(request.getCopyId()).setRequestId(request.getRequestId());
+        reply.setDonor(request.getDonor())
+                .setCopyId(request.getCopyId())
+                .setRequestId(request.getRequestId())
+                .setAnswersProbe(CopyRequests.isProbe(request));
         server.send(peer, Lane.DATA, Envelope.newBuilder().setCopyReply(reply));
     }
 

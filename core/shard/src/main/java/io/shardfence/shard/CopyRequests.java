@@ -24,7 +24,7 @@ final class CopyRequests {
     /** {@code complete} means that the request carries everything that the donor had applied when its batch began. */
     record Sent(CopyRequest request, int node, long sendTimeMs, boolean complete, Runnable release) {
         boolean isProbe() {
-            return !request.hasBatch() && !request.hasPrepare();
+            return CopyRequests.isProbe(request);
         }
 
         long getRowByteCount() {
@@ -36,6 +36,10 @@ final class CopyRequests {
 
     CopyRequests(ServerContext server) {
         this.server = server;
+    }
+
+    static boolean isProbe(CopyRequest request) {
+        return !request.hasBatch() && !request.hasPrepare();
     }
 
     /** Returns whether the request is part of a scan by table files, even if its own range had no rows. */

@@ -41,6 +41,9 @@ final class CopySender {
     /** After this many failures in a row, further attempts no longer count as progress. */
     private static final int MAX_FAILED_BATCH_COUNT = 3;
 
+    /** Higher, so that the stall is reported before a handover restarts both counts. */
+    private static final int MAX_FAILED_FETCH_COUNT = MAX_FAILED_BATCH_COUNT + 2;
+
     private static final int MIN_BATCH_BYTES = 4 << 10;
     private static final int MIN_TABLE_BYTES = 1 << 20;
     private static final int BATCHES_PER_DISK = 512;
@@ -76,6 +79,9 @@ final class CopySender {
     private int failedBatchCount;
 
     private long failedMoveId;
+    /** The same for this leader's own files that were refused after a long wait, in any move. */
+    private int failedFetchCount;
+
     private long acceptedByteCount;
     private long scannedByteCount;
     private long caughtUpMoveId;
@@ -173,6 +179,15 @@ final class CopySender {
                 : Math.max(0, byteCount - recentChanges.getListedBytes(key));
     }
 
+    /** Charges what the write that was just applied has added to the backlog, beyond the {@code paidBytes} of its admission. */
+    void settleWrite(int byteCount, int paidBytes) {
+        RecentChanges recentChanges = copy.getRecentChanges();
+        int addedBytes = recentChanges == null ? 0 : byteCount - recentChanges.takeSupersededBytes();
+        if (addedBytes > paidBytes && acceptedCursor.getScanComplete()) {
+            chargeWrite(addedBytes - paidBytes);
+        }
+    }
+
     /** Returns the cost of an admitted write that has changed no row. */
     void refundWrite(int costBytes) {
         writeCredit.refundWrite(costBytes);
@@ -181,16 +196,10 @@ final class CopySender {
     /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
     boolean admitWrite(ByteString key, int byteCount) {
         int costBytes = getWriteCost(key, byteCount);
-        if (costBytes == 0) {
-            return true;
-        }
-        if (isDelayingWrites()) {
+        if ((costBytes > 0 || writeCredit.delaysRewrites()) && isDelayingWrites()) {
             return false;
         }
-        writeCredit.chargeWrite(costBytes);
-        if (writeCredit.isOverdrawn()) {
-            caughtUpMoveId = 0;
-        }
+        chargeWrite(costBytes);
         return true;
     }
 
@@ -198,6 +207,9 @@ final class CopySender {
     void advanceCopy() {
         Sent expired = requests.findExpired();
         if (expired != null) {
+            if (!expired.isProbe()) {
+                recordFailedBatch();
+            }
             onRequestFailed(expired.node());
         }
         if (!copy.sendsChanges()) {
@@ -241,7 +253,9 @@ final class CopySender {
         Sent sent = answered.get(answered.size() - 1);
         if (!reply.hasCursor()) {
             abandonLeader(sent.node(), reply.getLeaderNode());
-            stepDownIfCutOff(reply.getLeaderNode());
+            if (silentLeader.isCutOff(reply.getLeaderNode(), server.getNowMs())) {
+                stepDown(reply.getLeaderNode());
+            }
         } else if (reply.getAccepted() && !sent.isProbe()) {
             // An accepted batch implies all earlier ones.
             answered.forEach(this::onAcceptance);
@@ -250,7 +264,7 @@ final class CopySender {
                 delegator.onFileRefused(sent.request().getExporterNode());
             }
             if (CopyRequests.isTableScan(sent.request()) && recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE) {
-                recordFailedBatch();
+                onTableRefused(sent);
             }
             resumeAt(reply, sent.isProbe());
         }
@@ -265,6 +279,13 @@ final class CopySender {
 
     void close() {
         discardInFlight();
+    }
+
+    private void chargeWrite(int costBytes) {
+        writeCredit.chargeWrite(costBytes);
+        if (writeCredit.isOverdrawn()) {
+            caughtUpMoveId = 0;
+        }
     }
 
     private State getState() {
@@ -547,7 +568,10 @@ final class CopySender {
         if (accepted.getScanComplete() && !acceptedCursor.getScanComplete()) {
             onReportChange.run();
         }
-        failedBatchCount = accepted.equals(acceptedCursor) ? failedBatchCount : 0;
+        if (!accepted.equals(acceptedCursor)) {
+            failedBatchCount = 0;
+            failedFetchCount = 0;
+        }
         acceptedCursor = accepted;
         source.recordSent(accepted);
     }
@@ -560,22 +584,31 @@ final class CopySender {
         }
     }
 
+    /** A refusal that took long means that the recipient could not fetch the file, which another leader's link may allow. */
+    private void onTableRefused(Sent sent) {
+        recordFailedBatch();
+        if (sent.request().getExporterNode() == 0
+                && server.getNowMs() - sent.sendTimeMs() >= SilentLeader.MIN_SILENCE_MS
+                && ++failedFetchCount >= MAX_FAILED_FETCH_COUNT) {
+            failedFetchCount = 0;
+            stepDown(sent.node());
+        }
+    }
+
     private void onRequestFailed(int node) {
         silentLeader.recordFailure(node, server.getNowMs());
         abandonLeader(node, 0);
     }
 
-    private void stepDownIfCutOff(int recipientLeader) {
-        if (silentLeader.isCutOff(recipientLeader)) {
-            LOG.warn(
-                    "shard={} tries to hand over its leadership, because copy={} cannot reach node={}, which leads shard={}",
-                    state.getShard(),
-                    copy.getId(),
-                    recipientLeader,
-                    getRecipient());
-            silentLeader.clearFailures();
-            replica.stepDownSuspendingPreference();
-        }
+    private void stepDown(int recipientLeader) {
+        LOG.warn(
+                "shard={} tries to hand over its leadership, because copy={} cannot reach node={}, which leads shard={}",
+                state.getShard(),
+                copy.getId(),
+                recipientLeader,
+                getRecipient());
+        silentLeader.clearFailures();
+        replica.stepDownSuspendingPreference();
     }
 
     private void abandonLeader(int node, int hintedLeader) {
@@ -584,7 +617,7 @@ final class CopySender {
         probeNeeded = true;
         long nowMs = server.getNowMs();
         boolean hasNewLeader = hintedLeader != 0 && hintedLeader != node;
-        if (!hasNewLeader || silentLeader.isSilent(hintedLeader)) {
+        if (!hasNewLeader || silentLeader.isSilent(hintedLeader, nowMs)) {
             recipientWait = CopyWaitReason.COPY_WAIT_REASON_RECIPIENT_UNREACHABLE;
         }
         retryTimeMs = hasNewLeader && nowMs - REFUSAL_BACKOFF_MS >= retryTimeMs ? nowMs : nowMs + REFUSAL_BACKOFF_MS;

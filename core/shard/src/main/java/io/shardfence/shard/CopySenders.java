@@ -42,6 +42,17 @@ final class CopySenders {
         return sender == null ? 0 : sender.getWriteCost(row.key(), byteCount);
     }
 
+    void settleWrite(RowAddress row, int byteCount, int paidBytes) {
+        CopySender sender = findByRow(row);
+        if (sender != null) {
+            sender.settleWrite(byteCount, paidBytes);
+        }
+    }
+
+    boolean isEmpty() {
+        return senders.isEmpty();
+    }
+
     void refundWrite(RowAddress row, int costBytes) {
         CopySender sender = findByRow(row);
         if (sender != null) {

@@ -369,6 +369,8 @@ final class OperationHandler {
             PendingOperation pending = batch.get(index);
             if (code != ResultCode.RESULT_CODE_OK && pending.creditBytes() > 0) {
                 senders.refundWrite(locateRow(pending), pending.creditBytes());
+            } else if (code == ResultCode.RESULT_CODE_OK && !senders.isEmpty()) {
+                senders.settleWrite(locateRow(pending), pending.getByteCount(), pending.creditBytes());
             }
             if (code != ResultCode.RESULT_CODE_UNAVAILABLE || checkAccess(pending, locateRow(pending))) {
                 sendResult(pending, code);

@@ -280,7 +280,9 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onCopyReply(int peer, CopyReply reply) {
-        server.directory().recordCopyReply(peer, server.getNowMs());
+        if (!reply.getAnswersProbe()) {
+            server.directory().recordCopyReply(peer, server.getNowMs());
+        }
         ShardReplica shard = shards.find(reply.getDonor());
         if (shard != null) {
             shard.onCopyReply(reply);

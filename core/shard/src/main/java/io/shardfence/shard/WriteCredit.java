@@ -25,6 +25,11 @@ final class WriteCredit {
         return balanceBytes <= 0;
     }
 
+    /** Returns whether even the rewrite of a key in the backlog must wait, since the key may be sent before it is applied. */
+    boolean delaysRewrites() {
+        return balanceBytes < -initialBytes / 2;
+    }
+
     /** Returns whether writes that could not be delayed have made the backlog too large for a freeze. */
     boolean isOverdrawn() {
         return balanceBytes < -initialBytes - Limits.MAX_VALUE_BYTES;

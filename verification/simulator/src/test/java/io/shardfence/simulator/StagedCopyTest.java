@@ -13,6 +13,7 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RaftMessage;
@@ -35,6 +36,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 has all rows, and sends them as table files to shard 1, whose replicas are on three other servers. */
@@ -115,6 +117,36 @@ class StagedCopyTest {
         }
 
         cluster.getNetwork().removeFilter(filter);
+        waitForCommit();
+    }
+
+    @Test
+    void throttledReshardCommitsWhileEachHotRowHasAWriteInTheLog() {
+        cluster.getMembers().forEach(node -> node.getDisk().setSyncDelayUs(50_000, 50_000));
+        for (int index = 0; index < 32; index++) {
+            rewriteRow(index % 16);
+        }
+        Command.Builder reshard = Commands.createReshard("job", "0%..100%", List.of(1)).toBuilder();
+        reshard.getReshardBuilder().setBytesPerSecond(1 << 20);
+        simulation.requireOutcome(reshard.build(), OUTCOME_STATUS_OK);
+        releaseHold();
+
+        cluster.getScheduler().waitUntil(() -> simulation.getCommittedState().getMapVersion() > 0, 4 * TIMEOUT_MS);
+    }
+
+    /** With the server rate only the leader exports. */
+    @ParameterizedTest
+    @EnumSource(names = {"DATA", "TABLE"})
+    void donorHandsOverIfOnlySmallMessagesReachTheRecipient(Lane brokenLane) {
+        updateSettings("rate", Settings.newBuilder().setServerBytesPerSecond(100 << 20));
+        int donorLeader = cluster.findShardLeader(0).orElseThrow().getId();
+        int recipientLeader = cluster.findShardLeader(1).orElseThrow().getId();
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) ->
+                        sender != donorLeader || receiver != recipientLeader || lane != brokenLane);
+
+        beginReshard();
+
         waitForCommit();
     }
 
@@ -419,6 +451,20 @@ class StagedCopyTest {
             ShardState state = node.findShardState(1);
             return state != null && KeySpace.countRows(state) == ROW_COUNT;
         });
+    }
+
+    /** Writes the row again and again, one write at a time. */
+    private void rewriteRow(int index) {
+        simulation
+                .getOperator()
+                .getClient()
+                .client()
+                .execute(
+                        OPERATION_KIND_SET,
+                        ByteString.copyFromUtf8("row" + index),
+                        VALUE,
+                        TIMEOUT_MS,
+                        result -> rewriteRow(index));
     }
 
     private DataResult runOperation(OperationKind kind, int index, ByteString value) {

@@ -21,6 +21,7 @@ public final class RecentChanges {
 
     private long byteCount;
     private long heapBytes;
+    private int supersededBytes = Integer.MAX_VALUE;
 
     record Change(ByteString key, long index, int rowBytes) {}
 
@@ -34,6 +35,13 @@ public final class RecentChanges {
     public int getListedBytes(ByteString key) {
         Change change = changes.get(key);
         return change == null ? 0 : change.rowBytes() - ChunkSamples.getRowBytes(0, 0);
+    }
+
+    /** Returns what {@link #getListedBytes} gave just before the last change, or the largest int if none is new since the last call. */
+    public int takeSupersededBytes() {
+        int result = supersededBytes;
+        supersededBytes = Integer.MAX_VALUE;
+        return result;
     }
 
     long getFirstIndex() {
@@ -53,6 +61,7 @@ public final class RecentChanges {
     }
 
     void addChange(Change change) {
+        supersededBytes = getListedBytes(change.key());
         // The map keeps the key of its first entry, so a superseding change would retain a second copy.
         Change superseded = changes.remove(change.key());
         changes.put(change.key(), change);
