@@ -7,13 +7,11 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 
 | Id | Fault |
 |---|---|
-| volumes-2 | A Java client that outlives a restore of volumes keeps its newer routes. A third of its writes failed until it was recreated. By reading, it may also apply a retry twice. |
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |
 | Copies | By reading: stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
 
 An independent review of the changed tests left these to restore:
 
-- The case of clients-8 cuts a follower's link if its preferred leader is late.
 
 ## Faults
 

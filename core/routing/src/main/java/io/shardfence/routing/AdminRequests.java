@@ -195,7 +195,11 @@ final class AdminRequests {
         /** Every known coordinator may have been replaced, so after one attempt at each, every second one asks a server. */
         private boolean isServerDue() {
             int surplusCount = sentCount - coordinators.size();
-            return request.hasTopology() && !servers.isEmpty() && surplusCount >= 0 && surplusCount % 2 == 0;
+            return request.hasTopology()
+                    && !request.getTopology().getLinearizable()
+                    && !servers.isEmpty()
+                    && surplusCount >= 0
+                    && surplusCount % 2 == 0;
         }
 
         private int chooseServer() {

@@ -2,6 +2,7 @@ package io.shardfence.routing;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
+import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
@@ -9,11 +10,14 @@ import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.DataRelay;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ListChunks;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Result;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScanKeys;
@@ -33,7 +37,9 @@ public final class ClusterClient implements Endpoint {
     private final PeerHealth health;
     private final AdminRequests admin;
     private final TopologyCache topology;
+    private final ServerPaths paths;
     private final DataOperations operations;
+    private final RollbackCheck rollbackCheck;
     private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
     private final SharedStatusReads statusReads;
@@ -51,8 +57,10 @@ public final class ClusterClient implements Endpoint {
         topology = new TopologyCache(env, admin, seed);
         RouteTable routes = new RouteTable(env, topology, admin);
         LeaderCache leaders = new LeaderCache(topology, health);
-        operations = new DataOperations(env, routes, leaders, health, restoreToken);
-        queries = new ShardQueries(env, routes, leaders, health, restoreToken);
+        paths = new ServerPaths(env);
+        operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
+        queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
+        rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);
     }
 
     public Topology getTopology() {
@@ -204,18 +212,23 @@ public final class ClusterClient implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        switch (message.getBodyCase()) {
-            case DATA_REPLY -> operations.onReply(peer, message.getDataReply());
-            case ADMIN_REPLY -> admin.onReply(message.getAdminReply());
-            case SHARD_QUERY_REPLY -> queries.onReply(peer, message.getShardQueryReply());
-            default -> {}
+        if (DataRelays.isReply(message)) {
+            paths.onDirectReply(peer);
+            onServerReply(peer, message);
+        } else if (message.hasDataRelay()) {
+            onRelay(peer, message.getDataRelay());
+        } else if (message.hasAdminReply()) {
+            admin.onReply(message.getAdminReply());
         }
+        rollbackCheck.sendQueryIfDue();
     }
 
     @Override
     public void onUnsent(int peer, Envelope message) {
         if (message.hasDataRequest()) {
-            health.markSuspected(peer);
+            if (!paths.isRelayed(peer)) {
+                health.markSuspected(peer);
+            }
             operations.onUnsent(message.getDataRequest());
         }
     }
@@ -223,10 +236,42 @@ public final class ClusterClient implements Endpoint {
     @Override
     public void onDisconnect(int peer) {
         if (peer > 0) {
-            health.markSuspected(peer);
-            operations.onDisconnect(peer);
+            paths.onDisconnect(peer);
+            if (!paths.isRelayed(peer)) {
+                health.markSuspected(peer);
+                operations.onDisconnect(peer);
+                rollbackCheck.onDisconnect();
+            }
             admin.onDisconnect(peer);
             queries.onDisconnect(peer);
         }
+    }
+
+    private void onRelay(int forwarder, DataRelay relay) {
+        int server = relay.getSource();
+        if (server == 0 || !DataRelays.isReply(relay.getMessage())) {
+            return;
+        }
+        if (paths.onRelayedReply(forwarder, server)) {
+            env.tracer().hitProbe(ClientProbe.RELAY_STARTED);
+            health.recordReply(server);
+            // The attempts on the direct path would wait for their timeouts, which have grown.
+            operations.onDisconnect(server);
+        }
+        onServerReply(server, relay.getMessage());
+    }
+
+    private void onServerReply(int server, Envelope message) {
+        if (message.hasShardQueryReply()) {
+            paths.onLeaderHint(server, message.getShardQueryReply().getLeaderNode());
+            queries.onReply(server, message.getShardQueryReply());
+            return;
+        }
+        for (Result result : message.getDataReply().getResultsList()) {
+            if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
+                paths.onLeaderHint(server, result.getLeaderNode());
+            }
+        }
+        operations.onReply(server, message.getDataReply());
     }
 }

@@ -157,6 +157,12 @@ final class DataOperations {
         }
     }
 
+    /** A pending operation may have begun at any version of the restored history. */
+    void onRollback() {
+        leaders.clearLeaders();
+        pending.values().forEach(operation -> operation.firstMapVersion = 0);
+    }
+
     void onDisconnect(int peer) {
         long nowMs = env.scheduler().getNowMs();
         for (PendingOperation operation : pending.values()) {

@@ -51,6 +51,10 @@ final class LeaderCache {
         }
     }
 
+    void clearLeaders() {
+        leaders.clear();
+    }
+
     void setLeader(int shard, int node) {
         leaders.put(shard, node);
     }

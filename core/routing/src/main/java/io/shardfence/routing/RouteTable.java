@@ -76,6 +76,18 @@ final class RouteTable {
         mapVersion = Math.max(mapVersion, version);
     }
 
+    int getChunkCount() {
+        return space.chunkCount();
+    }
+
+    /** Forgets every route, and begins again from the present topology and {@code currentMapVersion}. */
+    void resetRoutes(long currentMapVersion) {
+        knownTopology = topology.getTopology();
+        space = new ChunkSpace(knownTopology.getChunkCount());
+        pages.clear();
+        mapVersion = currentMapVersion;
+    }
+
     /** Follows a split that a reply or the topology shows, and keeps every route. A hint must not cover more than its chunk. */
     void observeChunkCount(int chunkCount) {
         if (chunkCount <= space.chunkCount() || chunkCount % space.chunkCount() != 0) {

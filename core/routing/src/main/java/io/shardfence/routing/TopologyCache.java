@@ -63,7 +63,8 @@ final class TopologyCache {
         });
     }
 
-    private void installTopology(Topology next) {
+    /** Adopts {@code next} whatever its version. */
+    void installTopology(Topology next) {
         topology = next;
         List<NodeInfo> nodes = next.getNodesList();
         nodeIds.clear();

@@ -62,6 +62,7 @@ public final class ServerNode implements Endpoint {
     private final HostedShards shards;
     private final LeaderWatches leaderWatches;
     private final RaftHost raftHost;
+    private final RelayedClients relayedClients;
     private final CoordinatorLinks coordinatorLinks;
     private final ReplicaSizes replicaSizes;
     private final RetainedShards retainedShards;
@@ -81,7 +82,8 @@ public final class ServerNode implements Endpoint {
             ShardRules rules,
             RaftOptions options) {
         ShardDirectory directory = new ShardDirectory(seed);
-        coordinatorLinks = new CoordinatorLinks(env, directory);
+        relayedClients = new RelayedClients(env.network());
+        coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory);
         raftHost = new RaftHost(env, logStore, stateStore, new ShardFactory(), options);
         server = new ServerContext(
                 env.withNetwork(coordinatorLinks),
@@ -91,7 +93,7 @@ public final class ServerNode implements Endpoint {
                 raftHost.getTransfers(),
                 raftHost.getPacer(),
                 directory,
-                new ClientReplies(env),
+                new ClientReplies(env.withNetwork(relayedClients)),
                 new BackupWork(env.scheduler()),
                 new CopyScheduler(
                         env.scheduler(),
@@ -206,6 +208,7 @@ public final class ServerNode implements Endpoint {
             case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
             case TOKEN_REDEMPTION -> raftHost.getShutdownTokens().onReply(message.getTokenRedemption());
             case FORMATION_PERMIT -> raftHost.onFormationPermit(message.getFormationPermit());
+            case DATA_RELAY -> relayedClients.onRelay(peer, message.getDataRelay(), this::onMessage);
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {
                 // The rest is for the router that shares this process.

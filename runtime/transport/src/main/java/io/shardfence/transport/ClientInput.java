@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
@@ -155,10 +156,14 @@ final class ClientInput {
 
     private static Envelope decodeRequest(ByteString frame) throws IOException {
         Envelope message = EnvelopeCodec.decodeMessage(frame);
-        if (!message.hasDataRequest() && !message.hasShardQuery() && !message.hasAdminRequest()) {
+        Envelope request = DataRelays.unwrapMessage(message);
+        boolean isAllowed = message.hasDataRelay()
+                ? message.getDataRelay().getSource() == 0 && DataRelays.isRelayableRequest(request)
+                : message.hasDataRequest() || message.hasShardQuery() || message.hasAdminRequest();
+        if (!isAllowed) {
             throw new ProtocolException("a client may not send " + message.getBodyCase());
         }
-        int operationCount = message.getDataRequest().getOperationsCount();
+        int operationCount = request.getDataRequest().getOperationsCount();
         if (operationCount > Limits.MAX_BATCH_OPERATIONS) {
             throw new ProtocolException("it sent " + operationCount + " operations in one message, but the limit is "
                     + Limits.MAX_BATCH_OPERATIONS);

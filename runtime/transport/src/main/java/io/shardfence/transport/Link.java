@@ -3,6 +3,7 @@ package io.shardfence.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import java.net.InetSocketAddress;
@@ -74,7 +75,7 @@ final class Link {
         }
         pendingFrames.add(frame);
         pendingBytes += frame.readableBytes();
-        if (message.hasDataReply() || message.hasShardQueryReply()) {
+        if (DataRelays.isReply(DataRelays.unwrapMessage(message))) {
             pendingReplyBytes += frame.readableBytes();
             replyBytes += frame.readableBytes();
         }

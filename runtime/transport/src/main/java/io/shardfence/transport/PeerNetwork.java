@@ -246,7 +246,7 @@ final class PeerNetwork implements Network {
             return getNodeLink(hello.sourceId(), hello.lane());
         }
         do {
-            lastClientId = lastClientId == Integer.MIN_VALUE ? -1 : lastClientId - 1;
+            lastClientId = lastClientId == MIN_CLIENT_PEER ? -1 : lastClientId - 1;
         } while (clientLinks.containsKey(lastClientId));
         Link link = new Link(this, lastClientId, hello.lane());
         clientLinks.put(lastClientId, link);

@@ -1,6 +1,7 @@
 package io.shardfence.fakes;
 
 import io.shardfence.fakes.FakeLane.Delivery;
+import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Lane;
@@ -152,7 +153,7 @@ public final class FakeNetwork {
         long latencyUs = random.nextLong(profile.minDelayUs(), profile.maxDelayUs() + 1);
         int byteCount = bytes.length;
         // A refusal of a data request is definite only because TCP never delivers one twice.
-        if (!message.hasDataRequest() && drawChance(profile.duplicateProbability())) {
+        if (!DataRelays.unwrapMessage(message).hasDataRequest() && drawChance(profile.duplicateProbability())) {
             Delivery duplicate = new Delivery(latencyUs, drawReorderDelayUs(profile), task);
             queue.transmitMessage(byteCount, profile.bytesPerSecond(), duplicate);
             // Both copies depart together.

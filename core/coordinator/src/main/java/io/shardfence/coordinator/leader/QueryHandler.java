@@ -56,7 +56,7 @@ record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs
                 () -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
             case TIMELINE ->
                 () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
-            case TOPOLOGY -> () -> reply.setTopology(state.getTopology());
+            case TOPOLOGY -> () -> reply.setTopology(state.getTopology()).setMapVersion(state.getMapVersion());
             case COMMAND, STEP_DOWN, ROUTE_PAGE, CLUSTER_HEALTH, CAN_RESTART, KIND_NOT_SET ->
                 throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
         };

@@ -9,6 +9,9 @@ import java.util.List;
  * connected client if negative. A message to the local node is delivered like any other, never within the call.
  */
 public interface Network {
+    /** No connected client has a lower peer. The logic may use those for clients that it reaches through another node. */
+    int MIN_CLIENT_PEER = Integer.MIN_VALUE / 2;
+
     /** Queues {@code message}, connecting if needed. It is dropped if the peer is unreachable or its queue is full. */
     void send(int peer, Lane lane, Envelope message);
 
