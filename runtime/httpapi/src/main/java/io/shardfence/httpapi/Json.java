@@ -23,11 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class Json {
     public static final int MAX_NESTING_DEPTH = 16;
 
+    /** The factory's symbol table keeps the last 6,000 field names, also those of refused requests. */
+    private static final int MAX_NAME_BYTES = 256;
+
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxNameLength(MAX_NAME_BYTES)
                     .build())
             .build();
 

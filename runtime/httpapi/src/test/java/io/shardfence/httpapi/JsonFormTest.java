@@ -1,6 +1,7 @@
 package io.shardfence.httpapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.HistoryReply;
@@ -46,5 +47,12 @@ class JsonFormTest {
                         .bindFields(Json.parseObject(body), CommandReply.newBuilder())
                         .getId())
                 .isEqualTo("a");
+    }
+
+    @Test
+    void longFieldNameIsRefusedBeforeTheParserRemembersIt() {
+        byte[] text = ("{\"" + "a".repeat(1_000) + "\":1}").getBytes(StandardCharsets.UTF_8);
+
+        assertThatThrownBy(() -> Json.parseObject(text)).isInstanceOf(InvalidInputException.class);
     }
 }

@@ -176,6 +176,10 @@ public final class MemoryBudget {
             wakeFirstWaiter();
         }
 
+        public long getHeldBytes() {
+            return heldBytes;
+        }
+
         /** Returns whether input that arrived without a reservation is too much to keep. */
         public boolean isOverLimit() {
             return heldBytes > GUARANTEED_BYTES && usedBytes > limitBytes + limitBytes / 2;

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.shardfence.config.PieceArrays;
@@ -185,7 +186,8 @@ final class PeerNetwork implements Network {
         }
         Connection connection = new Connection(this, channel, link);
         if (tls != null) {
-            channel.pipeline().addLast(tls.createPeerHandler(channel, link == null));
+            SslHandler tlsHandler = tls.createPeerHandler(channel, link == null);
+            channel.pipeline().addLast(new HandshakeInputCopier(tlsHandler), tlsHandler);
         }
         channel.pipeline().addLast(connection);
         return connection;

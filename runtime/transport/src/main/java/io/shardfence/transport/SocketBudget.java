@@ -8,16 +8,25 @@ import java.util.Set;
 
 /**
  * Keeps the sockets of all ports within their share of the file descriptors. An accepted connection is provisional until
- * its listener admits it, and at the limit the oldest provisional one is closed. Any thread may call the methods.
+ * its listener admits it, and at that limit, or at one that follows from the heap, the oldest provisional one is closed. Any thread may call the methods.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
 public final class SocketBudget {
+    /** A handshake holds up to 64 KiB of buffers, and all together may hold as much as a quarter of the heap. */
+    private static final long HEAP_BYTES_PER_PROVISIONAL_CHANNEL = 256 << 10;
+
     private final DescriptorLimits limits;
+    private final long maxProvisionalCount;
     private final Set<Channel> provisionalChannels = new LinkedHashSet<>();
     private final Set<Channel> admittedChannels = new HashSet<>();
 
     public SocketBudget(DescriptorLimits limits) {
+        this(limits, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PROVISIONAL_CHANNEL);
+    }
+
+    SocketBudget(DescriptorLimits limits, long maxProvisionalCount) {
         this.limits = limits;
+        this.maxProvisionalCount = maxProvisionalCount;
     }
 
     public static SocketBudget createUnlimited() {
@@ -32,7 +41,8 @@ public final class SocketBudget {
     synchronized void addChannel(Channel channel) {
         provisionalChannels.add(channel);
         channel.closeFuture().addListener(closed -> removeChannel(channel));
-        if (provisionalChannels.size() + admittedChannels.size() > limits.getMaxSocketCount()) {
+        if (provisionalChannels.size() > maxProvisionalCount
+                || provisionalChannels.size() + admittedChannels.size() > limits.getMaxSocketCount()) {
             Channel oldest = provisionalChannels.iterator().next();
             provisionalChannels.remove(oldest);
             // Closing below the TLS handler frees the descriptor at once.

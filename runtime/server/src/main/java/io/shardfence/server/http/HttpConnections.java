@@ -20,7 +20,7 @@ final class HttpConnections {
 
     private static final long MAX_STALL_MS = 1_000;
 
-    /** Above this, connections are closed without waiting. The largest response, a list of chunks, fits. */
+    /** Above this, or the budget's limit, connections are closed without waiting. The largest response, a list of chunks, fits. */
     private static final long MAX_HELD_BYTES = 160 << 20;
 
     private final MemoryBudget budget;
@@ -94,7 +94,8 @@ final class HttpConnections {
             usages.put(connection, new Usage(usage.account(), usage.heldBytes() + byteCount, usage.progressMs()));
             heldBytes += byteCount;
             usage.account().addBytes(byteCount);
-            closeOldestWhile(() -> heldBytes > MAX_HELD_BYTES, other -> other.heldBytes() > 0);
+            closeOldestWhile(
+                    () -> heldBytes > Math.min(MAX_HELD_BYTES, budget.getLimitBytes()), other -> other.heldBytes() > 0);
         }
     }
 

@@ -27,6 +27,12 @@ final class RequestAggregator extends SimpleChannelInboundHandler<HttpObject> {
         this.connection = connection;
     }
 
+    /** Frees the body at once, as {@link RequestDecoder} does the head. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        var unused = context.channel().closeFuture().addListener(closed -> request = null);
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (!connection.isReading()) {

@@ -3,8 +3,10 @@ package io.shardfence.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Netty's decoder with the limits of the HTTP API. It counts the memory of the input that it has not passed on. */
 final class RequestDecoder extends HttpRequestDecoder {
@@ -19,6 +21,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private long partialObjectBytes;
 
     private long countedBytes;
+    private @Nullable HttpMessage partialHead;
 
     RequestDecoder(HttpConnection connection) {
         super(new HttpDecoderConfig()
@@ -26,6 +29,23 @@ final class RequestDecoder extends HttpRequestDecoder {
                 .setMaxHeaderSize(MAX_HEADER_BYTES));
         this.connection = connection;
         setDiscardAfterReads(1);
+    }
+
+    /** A closed connection is no longer counted, but Netty keeps its handlers until after the present poll. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        var unused = context.channel().closeFuture().addListener(closed -> {
+            if (partialHead != null) {
+                partialHead.headers().clear();
+            }
+        });
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] initialLine) throws Exception {
+        HttpMessage head = super.createMessage(initialLine);
+        partialHead = head;
+        return head;
     }
 
     @Override
@@ -46,5 +66,8 @@ final class RequestDecoder extends HttpRequestDecoder {
         int startIndex = input.readerIndex();
         super.decode(context, input, output);
         partialObjectBytes = output.isEmpty() ? partialObjectBytes + input.readerIndex() - startIndex : 0;
+        if (!output.isEmpty()) {
+            partialHead = null;
+        }
     }
 }

@@ -15,6 +15,9 @@ final class Handshake {
     private static final String REDIS_VERSION = "6.2.0";
 
     private static final int MAX_NAME_BYTES = 1 << 10;
+    /** For all patterns of one CONFIG GET together, which are matched on the event loop. */
+    private static final int MAX_CONFIG_PATTERN_BYTES = 1 << 10;
+
     private static final String INFO = String.join(
             "\r\n",
             "# Server",
@@ -181,6 +184,12 @@ final class Handshake {
         }
         List<GlobPattern> patterns =
                 command.arguments().stream().skip(2).map(GlobPattern::new).toList();
+        int patternBytes =
+                patterns.stream().mapToInt(pattern -> pattern.pattern().size()).sum();
+        if (patternBytes > MAX_CONFIG_PATTERN_BYTES) {
+            return Reply.createError(
+                    "ERR patterns of " + patternBytes + " bytes exceed the limit of " + MAX_CONFIG_PATTERN_BYTES);
+        }
         List<Reply> elements = new ArrayList<>();
         for (Parameter parameter : PARAMETERS) {
             ByteString name = ByteString.copyFromUtf8(parameter.name());

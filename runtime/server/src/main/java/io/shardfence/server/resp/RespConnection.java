@@ -33,6 +33,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Reading stops at this much unparsed input, or at MAX_READ_BYTES before AUTH and once a quarter of the budget is used. */
     private static final int MAX_INPUT_BYTES = 128 << 10;
 
+    /** More than a connection reads by itself under memory pressure, with the TLS record that may follow its last read. */
+    private static final int MAX_FORCED_INPUT_BYTES = 4 * MAX_READ_BYTES;
+
     private static final int MAX_TURN_COMMAND_COUNT = 1_024;
 
     private final Channel channel;
@@ -47,6 +50,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final ReplyQueue replies;
     private final InputHistory history;
     private final ReadAhead readAhead;
+    private final Runnable cancellation = this::abortConnection;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private int countedInputBytes;
     /** The end of the input, which was read after the latest poll began and must not be parsed yet. */
@@ -141,6 +145,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
      * and the writes of that one must be abandoned first. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (closing) {
+            ((ByteBuf) message).release();
+            return;
+        }
         history.recordInput();
         int byteCount = ((ByteBuf) message).readableBytes();
         unpolledBytes += byteCount;
@@ -152,8 +160,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 : MAX_READ_BYTES;
         boolean isFull = input.readableBytes() >= maxInputBytes;
         readAhead.recordInput(byteCount, isFull || unpolledBytes >= ReadAhead.MIN_BACKLOG_BYTES);
-        if (memory.bytes.isOverLimit() && input.readableBytes() > MAX_INPUT_BYTES + 2 * MAX_READ_BYTES) {
-            // When a client closes, Netty reads all of its input, even while reading is off.
+        if (hasExcessInput()) {
             abortConnection();
         } else if (isFull && !shouldReadAhead()) {
             setReading(false);
@@ -186,6 +193,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
         endReadAhead();
         memory.close();
+        updateClosedConnections();
         turnTrigger.run();
     }
 
@@ -195,6 +203,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             LOG.warn("closing RESP connection from {}", channel.remoteAddress(), cause);
         }
         abortConnection();
+    }
+
+    /** When a client closes, Netty reads all of its input, even while reading is off. */
+    private boolean hasExcessInput() {
+        return !channel.config().isAutoRead()
+                && input.readableBytes() > MAX_FORCED_INPUT_BYTES
+                && (handshake.isAuthenticated()
+                        ? memory.bytes.isOverLimit()
+                        : budget.getUsedBytes() >= budget.getLimitBytes() / 4);
     }
 
     private void endInput() {
@@ -287,6 +304,18 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         memory.finishTurn();
         if (closing && replies.isEmpty()) {
             var unused = channel.close();
+        }
+        updateClosedConnections();
+    }
+
+    private void updateClosedConnections() {
+        if (channel.isActive()) {
+            return;
+        }
+        if (window.isClosed() || (closing && replies.isEmpty())) {
+            router.closedConnections().removeConnection(cancellation);
+        } else if (abandoned) {
+            router.closedConnections().setHeldBytes(cancellation, memory.bytes.getHeldBytes());
         }
     }
 
@@ -383,10 +412,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Closes below the TLS handler, which would wait for a client that does not read. */
+    /** Closes below the TLS handler, which would wait for a client that does not read. One poll can abort thousands, so the input is freed at once. */
     private void abortConnection() {
         closing = true;
         window.close();
+        trimInput();
+        turnTrigger.run();
         channel.unsafe().close(channel.voidPromise());
     }
 }

@@ -45,7 +45,8 @@ public final class RespServer {
                 new LoopMonitor(executor),
                 new TurnQueue(executor),
                 budget,
-                new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}));
+                new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}),
+                new ClosedConnections(budget.getLimitBytes()));
         this.sockets = sockets;
         this.password = password;
         // A script may close its output before its connection is accepted, when it is too late to ask for times.

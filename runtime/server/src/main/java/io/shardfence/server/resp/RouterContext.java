@@ -13,4 +13,5 @@ record RouterContext(
         LoopMonitor monitor,
         TurnQueue turns,
         MemoryBudget memoryBudget,
-        MemoryBudget transferBudget) {}
+        MemoryBudget transferBudget,
+        ClosedConnections closedConnections) {}

@@ -98,6 +98,19 @@ class HttpInputTest {
     }
 
     @Test
+    void heldInputStaysWithinTheBudgetOfASmallHeap() {
+        MemoryBudget smallBudget = new MemoryBudget(new EmbeddedChannel().eventLoop(), 8 << 20, warning -> {});
+        HttpConnections smallLimits = new HttpConnections(smallBudget, () -> 0);
+        for (int index = 0; index < 20; index++) {
+            HttpConnection connection = new HttpConnection(new EmbeddedChannel(), smallLimits);
+            assertThat(smallLimits.add(connection)).isTrue();
+            connection.addHeldBytes(1 << 20, true);
+        }
+
+        assertThat(smallBudget.getUsedBytes()).isEqualTo(smallBudget.getLimitBytes());
+    }
+
+    @Test
     void unsupportedExpectationGetsOneResponseHoweverManyFollow() {
         EmbeddedChannel channel = openConnection();
 

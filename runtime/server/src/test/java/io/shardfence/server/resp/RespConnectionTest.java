@@ -2,10 +2,13 @@ package io.shardfence.server.resp;
 
 import static io.shardfence.server.resp.TestConnection.encodeBulk;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -246,6 +249,40 @@ class RespConnectionTest {
 
         assertThat(connection.keyspace.rows).hasSize(commandCount);
         assertThat(connection.budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void closedConnectionsThatWaitForAShardStayWithinTheirShareOfTheBudget() {
+        for (int index = 0; index < 500; index++) {
+            EmbeddedChannel channel = new EmbeddedChannel();
+            connection.server.acceptConnection(channel);
+            channel.pipeline().fireChannelRead(Unpooled.copiedBuffer("DEL a\n".repeat(80_000), US_ASCII));
+            channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+            channel.close().syncUninterruptibly();
+            connection.channel.runPendingTasks();
+        }
+
+        assertThat(connection.keyspace.cancelledCount).isBetween(400, 499);
+    }
+
+    @Test
+    void inputThatACloseForcesOnAConnectionBeforeAuthIsFreedUnderMemoryPressure() {
+        TestConnection guarded = new TestConnection(1, "secret");
+        long otherBytes = guarded.budget.getLimitBytes() / 4;
+        guarded.budget.openAccount(() -> {}, () -> {}).addBytes(otherBytes);
+
+        for (int index = 0; index < 8; index++) {
+            guarded.channel.pipeline().fireChannelRead(Unpooled.copiedBuffer("a\n".repeat(8_192), US_ASCII));
+        }
+
+        assertThat(guarded.channel.isOpen()).isFalse();
+        assertThat(guarded.budget.getUsedBytes()).isEqualTo(otherBytes);
+    }
+
+    @Test
+    void longPatternsOfConfigGetAreRefused() {
+        assertThat(connection.runCommand("CONFIG", "GET", "*[" + "0".repeat(600), "*[" + "0".repeat(600)))
+                .startsWith("-ERR patterns of 1204 bytes");
     }
 
     @Test
