@@ -3,6 +3,7 @@ package io.shardfence.cli.data;
 import static io.shardfence.cli.fixture.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.Cli;
@@ -14,9 +15,11 @@ import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -76,6 +79,25 @@ class RepositoryMountTest {
 
             Files.delete(serverView);
             assertThat(runBackup(location).expectExitCode(0).err()).contains("warning", "server-1");
+
+            // An outdated copy has the same header.
+            Files.copy(
+                    relativePath.resolve("repository"),
+                    Files.createDirectory(serverView).resolve("repository"));
+            waitUntil(
+                    "server-1 leads a shard, and so uploads first",
+                    () -> cluster.getAdmin().getShards().getShardsList().stream()
+                            .anyMatch(shard -> shard.getLeader().equals("server-1")));
+            runBackup(location).expectExitCode(0);
+            try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+                TestRows.readRows(cluster).keySet().stream()
+                        .map(key -> client.delete(key.getBytes(StandardCharsets.UTF_8)))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+            }
+            cluster.runJson(0, "restore", "--repository", location);
+            assertThat(TestRows.readRows(cluster)).isEqualTo(TestRows.createRows(100));
+            DurableFiles.deleteDirectory(serverView);
 
             Repository.openOrCreate(
                             RepositoryAccess.newBuilder()

@@ -8,9 +8,11 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WorkProgress;
 import io.shardfence.routing.QueryResult;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -34,6 +36,9 @@ final class RemoteWork {
     /** The nodes that have failed since the work last advanced, with their reasons. */
     private final Map<Integer, String> failures = new LinkedHashMap<>();
 
+    /** Those of {@code failures} that found the repository damaged. One server's view of it may be outdated. */
+    private final Set<Integer> rejectingNodes = new HashSet<>();
+
     private @Nullable CompletableFuture<QueryResult> request;
     private WorkProgress progress = WorkProgress.getDefaultInstance();
     private boolean lastQueryAnswered;
@@ -41,7 +46,7 @@ final class RemoteWork {
     private long firstFailureNs;
     private long nextQueryNs = startNs;
 
-    /** The work fails once all {@code nodes} have failed, and it has not advanced for {@code timeout} since the first did. */
+    /** The work fails once all {@code nodes} have failed, and it has not advanced for {@code timeout} since the first did, or all have rejected it. */
     RemoteWork(
             ShardfenceClient client,
             Topology topology,
@@ -72,6 +77,12 @@ final class RemoteWork {
         return progress;
     }
 
+    /** Passes the work that a server has reported as complete to the next one. Throws as {@link #poll} does. */
+    void discardCompletion(String failure) {
+        progress = progress.toBuilder().setComplete(false).build();
+        recordFailure(failure, false, System.nanoTime());
+    }
+
     /** Returns whether the server answered the latest query that has ended, even if with a failure of the work. */
     boolean isLastQueryAnswered() {
         return lastQueryAnswered;
@@ -81,25 +92,35 @@ final class RemoteWork {
         lastQueryAnswered = result.isOk();
         WorkProgress reported = result.reply().getBackup().getProgress();
         String failure = result.isOk() ? reported.getFailure() : result.reason();
-        if (reported.getRejected()) {
-            throw Failures.createRejected(failure);
-        } else if (failure.isEmpty()) {
+        if (failure.isEmpty()) {
             if (reported.getRowCount() > progress.getRowCount()) {
                 failures.clear();
+                rejectingNodes.clear();
             }
             if (reported.getComplete() || reported.getRowCount() >= progress.getRowCount()) {
                 progress = reported;
             }
             return;
         }
+        recordFailure(failure, reported.getRejected(), nowNs);
+    }
+
+    private void recordFailure(String failure, boolean rejected, long nowNs) {
+        int node = nodes.get(nodeIndex);
         firstFailureNs = failures.isEmpty() ? nowNs : firstFailureNs;
-        failures.put(nodes.get(nodeIndex), failure);
+        failures.put(node, failure);
+        if (rejected) {
+            rejectingNodes.add(node);
+        }
         nodeIndex = (nodeIndex + 1) % nodes.size();
         if (failures.size() == nodes.size()) {
-            if (nowNs - firstFailureNs >= timeoutNs) {
-                throw Failures.createRetryable(failures.entrySet().stream()
+            if (rejectingNodes.size() == nodes.size() || nowNs - firstFailureNs >= timeoutNs) {
+                String reason = failures.entrySet().stream()
                         .map(entry -> getNodeName(entry.getKey()) + ": " + entry.getValue())
-                        .collect(Collectors.joining("; ")));
+                        .collect(Collectors.joining("; "));
+                throw 2 * rejectingNodes.size() > nodes.size()
+                        ? Failures.createRejected(reason)
+                        : Failures.createRetryable(reason);
             }
             nextQueryNs = nowNs + MAX_QUERY_INTERVAL_NS;
         }

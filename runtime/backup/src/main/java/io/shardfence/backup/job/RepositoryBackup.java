@@ -311,6 +311,10 @@ public final class RepositoryBackup {
                 if (!progress.getComplete()) {
                     byteCount += progress.getByteCount();
                     continue;
+                } else if (!catalog.hasPart(id, upload.getKey())) {
+                    upload.getValue()
+                            .discardCompletion("its upload is not in the command's repository; does it see a copy?");
+                    continue;
                 }
             } catch (AdminException e) {
                 // Another process that drives this backup may have seen the part complete, and released its cut.

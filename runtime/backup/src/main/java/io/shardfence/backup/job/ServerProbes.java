@@ -53,8 +53,7 @@ final class ServerProbes {
                     return entry.getValue().poll().getComplete();
                 } catch (AdminException e) {
                     if (e.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_REJECTED) {
-                        refusals.add(
-                                entry.getKey().getName() + ": " + e.getOutcome().getReason());
+                        refusals.add(e.getOutcome().getReason());
                     } else if (probe.getFirstBackup() && entry.getValue().isLastQueryAnswered()) {
                         unknownViews.add(e.getOutcome().getReason());
                     } else {

@@ -15,6 +15,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,6 +35,8 @@ public final class Catalog {
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     private final Repository repository;
+    /** The owner of a discarded backup can write its record again, so a new id must be above these too. */
+    private final Set<String> discardedIds = ConcurrentHashMap.newKeySet();
 
     /** The ids in {@code data}, {@code pending} and {@code backups}, ascending. */
     record Listing(List<String> dataIds, List<String> pendingIds, List<String> backupIds) {}
@@ -87,7 +91,7 @@ public final class Catalog {
     }
 
     public String createBackupId(long timeUs) throws IOException {
-        int lastSequence = listPendingAndFinishedIds()
+        int lastSequence = Stream.concat(listPendingAndFinishedIds(), discardedIds.stream())
                 .mapToInt(id -> Integer.parseInt(id.substring(0, id.indexOf('-'))))
                 .max()
                 .orElse(0);
@@ -134,6 +138,13 @@ public final class Catalog {
     /** Returns what {@code shard} has uploaded, once that is complete. An empty result proves nothing. */
     public Optional<PartSummary> findPart(String backupId, int shard) throws IOException {
         return repository.findAvailableRecord(getSummaryFile(backupId, shard), PartSummary.parser());
+    }
+
+    /** Returns whether the upload of {@code shard} is complete. Unlike {@link #findPart}, it fails if that is unknown. */
+    public boolean hasPart(String backupId, int shard) throws IOException {
+        return repository
+                .findRecord(getSummaryFile(backupId, shard), PartSummary.parser())
+                .isPresent();
     }
 
     /** Writes the backup's layer, and checks all the files that it needs. Every shard must have uploaded its part. */
@@ -208,6 +219,7 @@ public final class Catalog {
 
     /** Deletes a pending backup that no process will publish, and those of its files that no other backup needs. */
     public void discardPending(String backupId) throws IOException {
+        discardedIds.add(checkId(backupId));
         new Pruner(repository, this).deleteDataIfUnneeded(backupId);
         deletePending(backupId);
     }

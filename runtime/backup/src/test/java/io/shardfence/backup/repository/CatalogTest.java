@@ -98,6 +98,18 @@ class CatalogTest {
     }
 
     @Test
+    void newBackupDoesNotYieldToOneThatItHasDiscarded() throws Exception {
+        PendingBackup discarded = backups.uploadBackup(true);
+        catalog.discardPending(discarded.getManifest().getBackupId());
+
+        String id = catalog.createBackupId(0);
+        catalog.writePending(discarded);
+
+        assertThat(id).startsWith("00000002-");
+        catalog.requireHighestId(id);
+    }
+
+    @Test
     void manifestOfADiscardedBackupIsWithdrawn() throws Exception {
         BackupManifest manifest = catalog.createManifest(backups.uploadBackup(true));
         catalog.discardPending(manifest.getBackupId());
