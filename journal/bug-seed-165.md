@@ -12,7 +12,8 @@ members, so the removed voter deletes its replica and the promoted one is repair
 
 **Wrong guess.** I first only paused, and exempted voters from the pause of rebuilds. Seed 2963 then showed the removed voter waiting for a leader for as long as the hold lasted, because the topology still listed it.
 I then tested only the new members for a vote. In seed 25933 a previous member had been removed, became a target again, and died as a learner.
+And I recorded the voters only after a promotion. In seed 30241 a learner that the change had dropped stayed in the topology, and waited like that voter.
 
-**Tests.** `NodeRemovalScenariosTest.stopPausesAChangeOfTwoMembersAfterItsFirstPromotion` and `NodeRemovalTest.stopPausesAChangeThatWaitsForAPreviousMember`.
+**Tests.** `NodeRemovalScenariosTest.stopPausesAChangeOfTwoMembersAfterItsFirstPromotion`, and in `NodeRemovalTest`, `stopPausesAChangeThatWaitsForAPreviousMember` and `pausedChangeDropsTheLearnerThatItNoLongerTargets`.
 
 **Cost.** One more topology for such a change. The failure's rate, 0.3% of seeds, was known before CI met it: 40 fresh seeds fail one run in nine at that rate.

@@ -24,7 +24,7 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
         if (shard.hasPlannedMove() && !isStillPlanned(shard)) {
             return Optional.of(shard.toBuilder().clearPlannedMove().build());
         }
-        if (hasLoggedPause(shard) && hasUnrecordedVoter(shard)) {
+        if (hasLoggedPause(shard) && hasOutdatedReplicas(shard)) {
             return Optional.of(recordVoters(shard));
         }
         Verdict verdict = Topologies.isChangingReplicas(shard) ? judgeChange(shard) : Verdict.CONTINUE;
@@ -61,9 +61,11 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
                         >= context.state().membership.getPlacementVersion(shard.getId());
     }
 
-    private boolean hasUnrecordedVoter(ShardInfo shard) {
+    /** Returns whether the topology lacks a promotion, or still lists a node that has left the group. */
+    private boolean hasOutdatedReplicas(ShardInfo shard) {
         return !Topologies.getPreviousReplicas(shard)
-                .containsAll(context.reports().getConvergedVoters(shard.getId()));
+                        .containsAll(context.reports().getConvergedVoters(shard.getId()))
+                || recordVoters(shard).getReplicasCount() < shard.getReplicasCount();
     }
 
     /** Completes the part of a paused change that has happened: a change that replaces several members promotes one at a time. */

@@ -107,6 +107,25 @@ class NodeRemovalTest {
     }
 
     @Test
+    void pausedChangeDropsTheLearnerThatItNoLongerTargets() {
+        CoordinatorCluster cluster = createCluster(5, 1, 1, 0.1);
+        cluster.shards.rebuildDurationMs = 10 * REBUILD_DURATION_MS;
+        cluster.runSuccessfully(Commands.createNodeChange("remove", createRemoval()));
+        cluster.waitUntil(() -> cluster.shards.getRebuiltBytes() > 0);
+        int learner = cluster.getView().getTopology().getShards(0).getReplicas(3);
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove-learner", ChangeNodeCommand.newBuilder().setRemove("node-" + learner)));
+        cluster.waitUntil(() -> cluster.getView().getTopology().getShards(0).getReplicasCount() == 5);
+        cluster.scheduler.runFor(REBUILD_DURATION_MS / 4);
+
+        cluster.runSuccessfully(Commands.createStop("stop", "default", true));
+
+        ShardInfo paused = cluster.getView().getTopology().getShards(0);
+        assertThat(paused.getChangePaused()).isTrue();
+        assertThat(paused.getReplicasList()).hasSize(4).doesNotContain(learner);
+    }
+
+    @Test
     void pausedMovesLeaveTheirServerFreeForARepair() {
         CoordinatorCluster cluster = createCluster(12, 16, 1, 0.1);
         cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
