@@ -43,6 +43,7 @@ final class LivenessPhase {
     private static final long PERMANENT_STALL_MS = 100 * Simulation.PROGRESS_TIMEOUT_MS;
     private static final long STATUS_INTERVAL_MS = 100;
     private static final long RATE_CHECK_INTERVAL_MS = 10_000;
+    private static final long REVOCATION_MS = 5_000;
     private static final int MAX_CONCURRENT_MOVES = 16;
     private static final int MIN_GROUP_SIZE = 3;
 
@@ -52,6 +53,7 @@ final class LivenessPhase {
     private final RandomGenerator random;
     private final List<Integer> faultyNodes = new ArrayList<>();
     private final Map<Integer, Runnable> faultEndsByNode = new TreeMap<>();
+    private final List<SimulatedNode> crashedNodes = new ArrayList<>();
     private boolean wasBlockedByFaultyNode;
 
     private enum PermanentFault {
@@ -96,9 +98,32 @@ final class LivenessPhase {
         checkWrites();
         finishKeptCopies();
         simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
+        crashedNodes.forEach(this::restartSurvivor);
         if (wasBlockedByFaultyNode) {
             finishBlockedWork();
         }
+    }
+
+    /** A node that refuses connections is revoked, so its groups must survive the crash of one more member. */
+    private void restartSurvivor(SimulatedNode deadNode) {
+        List<SimulatedNode> survivors = cluster.getMembers().stream()
+                .filter(node -> node.isCoordinator() == deadNode.isCoordinator() && node != deadNode)
+                .toList();
+        // Four voters issue no proof, and each needs the answers of all others.
+        boolean mayHaveFourVoters = deadNode.isCoordinator()
+                ? survivors.size() == MIN_GROUP_SIZE
+                : cluster.getTopology().getShardsList().stream().anyMatch(Topologies::isChangingReplicas);
+        if (mayHaveFourVoters) {
+            return;
+        }
+        cluster.getScheduler().runFor(REVOCATION_MS);
+        SimulatedNode survivor = Draws.pickOne(random, survivors);
+        cluster.getTimeline().addLine(() -> "FAULT: CRASH of " + survivor + " beside the dead " + deadNode);
+        NodeFaults.crashNode(survivor).run();
+        simulation.waitUntil(
+                survivor + " has recovered beside " + deadNode, () -> survivor.isRecovered(cluster.getTopology()));
+        checkWrites();
+        simulation.waitWhile(() -> Quiescence.findPendingWork(simulation, faultyNodes));
     }
 
     /** Proves that the faults were the only obstacle: without them, the cluster becomes balanced. */
@@ -197,6 +222,9 @@ final class LivenessPhase {
         PermanentFault fault = Draws.pickOne(random, List.of(PermanentFault.values()));
         cluster.getTimeline().addLine(() -> "FAULT to the end: " + fault + " of " + node);
         faultyNodes.add(node.getId());
+        if (fault == PermanentFault.CRASH) {
+            crashedNodes.add(node);
+        }
         faultEndsByNode.put(node.getId(), beginFault(fault, node));
     }
 
