@@ -24,8 +24,11 @@ suffice rebuilds this one.
 
 **Why not automatically.** The disks are the same as when the snapshot's source comes back with an old disk during an ordinary rebuild. Going on then loses acknowledged writes, which the source's right disk still has.
 
+**A crash behind it.** Random restores that copy disks during rebuilds then failed in 2 of 2,500 seeds. A replica without state took a snapshot of the other history below its own commit index, and applied past the end of its
+new log. It now refuses such a snapshot until a leader confirms the divergence. 12,000 seeds then passed, with 102 restores that needed `--trust-disks`.
+
 **Not covered.** Two such replicas in one group do not answer each other. Their directories must be emptied.
 
 **Cost.** Two or three entries more in each recovery message. A replica that restarts in a rebuild answers its peers one round trip later.
 
-**Tests.** `DivergenceTest`, and `trusted-volumes` in `branches.pml`. The model has the choice of the history, but no replica without state.
+**Tests.** `DivergenceTest`, `RandomRestoreRun`, and `trusted-volumes` in `branches.pml`. The model has the choice of the history, but no replica without state.

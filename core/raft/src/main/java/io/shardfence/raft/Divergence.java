@@ -105,7 +105,9 @@ final class Divergence {
         // A source whose state is before the term of this log's end passes that term as it applies.
         long lastTerm = LeadershipIds.getTerm(group.log.getLastPosition().term());
         return group.log.contains(offered.getIndex(), offered.getTerm())
-                || (isSameHistory(offered.getBranchesList()) && LeadershipIds.getTerm(offered.getTerm()) >= lastTerm);
+                || (offered.getIndex() > group.state.commitIndex
+                        && isSameHistory(offered.getBranchesList())
+                        && LeadershipIds.getTerm(offered.getTerm()) >= lastTerm);
     }
 
     /** Forgets the indexes of the lost history, because the state was discarded for the snapshot at {@code index}. */

@@ -25,7 +25,9 @@ class RandomFaultTest {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             probes.addAll(runSeed(seed).probeCounts.keySet());
             probes.addAll(runSeed(seed, 0, true).probeCounts.keySet());
-            restoreProbes.addAll(new RandomRestoreRun(seed).run().probeCounts.keySet());
+            restoreProbes.addAll(
+                    new RandomRestoreRun(seed, false).run().probeCounts.keySet());
+            new RandomRestoreRun(seed, true).run();
             if (seed % SLOW_STORE_SEED_INTERVAL == 0) {
                 probes.addAll(runSeed(seed, SLOW_STORE_WRITE_COST_US, false)
                         .probeCounts
@@ -42,6 +44,13 @@ class RandomFaultTest {
     @ValueSource(longs = {6189, 9467, 10195, 12682, 16257, 19428, 22423, 31646})
     void passesFormerlyFailingSeed(long seed) {
         assertThat(runSeed(seed).getElectionCount()).isPositive();
+    }
+
+    /** A replica took a snapshot of another history below its commit index: see journal/bug-volumes-3.md. */
+    @ParameterizedTest
+    @ValueSource(longs = {900625, 901405})
+    void passesFormerlyFailingRestoreSeed(long seed) {
+        assertThat(new RandomRestoreRun(seed, true).run().getElectionCount()).isPositive();
     }
 
     @Test

@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** One seeded run: all disks are copied at different moments and put back, and the nodes start in any order, under faults. */
 final class RandomRestoreRun {
+    private static final long TRUST_DELAY_MS = 20_000;
+
     private final long seed;
+    private final boolean copiesRebuilds;
     private final Random random;
     private final TestCluster cluster;
     private final List<Integer> voters;
@@ -23,7 +27,9 @@ final class RandomRestoreRun {
 
     private boolean loadRunning = true;
 
-    RandomRestoreRun(long seed) {
+    /** With {@code copiesRebuilds} a disk may be copied during a rebuild, and an operator trusts the disks of a waiting group. */
+    RandomRestoreRun(long seed, boolean copiesRebuilds) {
+        this.copiesRebuilds = copiesRebuilds;
         this.seed = seed;
         cluster = new TestCluster(
                 seed, seed % 2 == 0 ? 3 : 5, seed % 3 == 0 ? RaftOptions.DEFAULT : TestCluster.TINY_OPTIONS);
@@ -86,9 +92,8 @@ final class RandomRestoreRun {
         injectFaults(random.nextInt(12));
     }
 
-    /** A replica that is being rebuilt counts as repaired, which volume snapshots exclude. */
     private void waitForState(int node) {
-        if (!cluster.getReplica(node).applier.hasState()) {
+        if (!copiesRebuilds && !cluster.getReplica(node).applier.hasState()) {
             removeFaults();
             cluster.waitUntil(() -> cluster.getReplica(node).applier.hasState());
         }
@@ -150,7 +155,11 @@ final class RandomRestoreRun {
         removeFaults();
         cluster.scheduler.runFor(1_000);
         long digest = cluster.getHistory(GROUP).getServedDigest();
-        cluster.waitUntil(() -> cluster.getHistory(GROUP).getServedDigest() != digest);
+        BooleanSupplier hasServed = () -> cluster.getHistory(GROUP).getServedDigest() != digest;
+        if (copiesRebuilds && !cluster.scheduler.runUntil(hasServed, TRUST_DELAY_MS)) {
+            cluster.nodes.values().forEach(node -> node.host.trustDisks());
+        }
+        cluster.waitUntil(hasServed);
         loadRunning = false;
         cluster.waitForEqualStates();
     }
