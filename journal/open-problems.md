@@ -24,7 +24,7 @@ An independent review of the changed tests left these to restore:
 | Repair | By reading: four optional moves that wait for a dead server in maintenance delay a repair onto their target. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
 | Damage | A node exits on a failed sync, on corruption with fewer than three replicas, and on a second corruption while `damaged/` exists. One shard without an intact peer blocks that server's rebuilds. |
-| Damage | By reading: a damaged server relies on peers' offers that are up to 15 s old. Each renewal costs the peer a flush, so one with hundreds of groups may never hold all offers at once. |
+| Damage | By reading: a damaged server relies on peers' offers that are up to 15 s old. |
 | Damage | A shard with no undamaged replica can be salvaged, but is not repaired in place. A difference soon after a rebuild is only reported. |
 | Recovery | A group of three still [waits](../docs/consensus.md) if a second replica crashes within 2 minutes of a silent death, or if one of three coordinators stays off after all stopped. |
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
