@@ -59,6 +59,7 @@ final class CopySender {
     private final CopyRequests requests;
     private final TokenBucket throttle;
     private final WriteCredit writeCredit;
+    private final ScanCredit scanCredit;
     private final SilentLeader silentLeader;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
     private CopyCursor cursor = CopyCursor.getDefaultInstance();
@@ -124,6 +125,7 @@ final class CopySender {
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
         this.onReportChange = onReportChange;
         requests = new CopyRequests(server);
+        scanCredit = new ScanCredit(copy);
         silentLeader = new SilentLeader(server.directory());
         writeCredit = new WriteCredit((long) MAX_BACKLOG_PAGES * server.rules().getMaxPageBytes());
         // A table file costs too much to be built on a guess.
@@ -196,7 +198,7 @@ final class CopySender {
     /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
     boolean admitWrite(ByteString key, int byteCount) {
         int costBytes = getWriteCost(key, byteCount);
-        if ((costBytes > 0 || writeCredit.delaysRewrites()) && isDelayingWrites()) {
+        if ((costBytes > 0 || writeCredit.delaysRewrites() || isScanOutrun()) && isDelayingWrites()) {
             return false;
         }
         chargeWrite(costBytes);
@@ -358,8 +360,15 @@ final class CopySender {
         return requests.anyMatch(sent -> CopyRequests.isTableScan(sent.request()));
     }
 
+    private boolean isScanOutrun() {
+        return isActive()
+                && !acceptedCursor.getScanComplete()
+                && copy.getDirective().getBytesPerSecond() > 0
+                && scanCredit.isExhausted(server.getNowMs());
+    }
+
     private boolean isDelayingWrites() {
-        return writeCredit.isExhausted()
+        return (writeCredit.isExhausted() || isScanOutrun())
                 && recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                 && !probeNeeded
                 && server.getNowMs() >= retryTimeMs
@@ -508,6 +517,7 @@ final class CopySender {
             writeCredit.onChangesAccepted(batch, state.getRowFormat());
         } else {
             scannedByteCount += sent.getRowByteCount();
+            scanCredit.onBatchAccepted(sent.getRowByteCount(), server.getNowMs());
         }
         if (sent.request().hasBatch()) {
             setAcceptedCursor(batch.getTo());

@@ -11,7 +11,7 @@ import io.shardfence.shard.state.RowFormat;
  * what it sends. That also bounds what is left to send during the freeze.
  */
 final class WriteCredit {
-    private static final double WRITE_FRACTION = 0.75;
+    static final double WRITE_FRACTION = 0.75;
 
     private final long initialBytes;
     private long balanceBytes;

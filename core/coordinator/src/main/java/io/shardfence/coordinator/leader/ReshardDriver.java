@@ -128,7 +128,8 @@ final class ReshardDriver extends JobDriver {
         for (TrackedCopy tracked : copies) {
             chunksDone += tracked.copy.isScanned() ? tracked.copy.getChunkCount() : 0;
             bytesDone += tracked.getDoneByteCount();
-            bytesTotal += tracked.totalByteCount;
+            // Writes can make the remainder exceed the size with which the copy began.
+            bytesTotal += Math.max(tracked.totalByteCount, tracked.getRemainingByteCount());
         }
         return job.getDescription().getProgress().toBuilder()
                 .setChunksDone(chunksDone)

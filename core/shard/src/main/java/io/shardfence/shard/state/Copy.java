@@ -38,7 +38,7 @@ public final class Copy {
     long freezeTimeMs;
     /** Local, and only for estimates. */
     int lastChangeBytes;
-    /** Local, and only for estimates: by how much writes have made the chunks grow. */
+    /** Local, and only for estimates and pacing: by how much writes have made the chunks grow. */
     long growthBytes;
     /** Local: present while the donor sends the copy's changes, on followers too. */
     @Nullable
@@ -100,6 +100,10 @@ public final class Copy {
     /** Returns the donor's estimate of the chunks' bytes when the copy began, or the bytes that the recipient has staged. */
     public long getByteCount() {
         return byteCount;
+    }
+
+    public long getGrowthBytes() {
+        return growthBytes;
     }
 
     public CopyCursor getCursor() {
