@@ -16,8 +16,7 @@ A model checked each against 0.6.0. The runs were single ones, on a machine with
 | `ClientInput` miscounts retained buffers | Already fixed with [clients-9](bug-clients-9.md). | Reading |
 | Inline commands ignore the limits before `AUTH` | Already fixed with [clients-1](bug-clients-1.md). | Its test |
 | The manual gives the read-only token both `GET` only and all queries | The code allows queries, including the two `POST`s that compute a plan. The deployment page is corrected. | Reading |
-
-A tester left these leads, which nobody has run:
-
-- A Java client's frame of 2 MiB with a million empty operations is parsed before their count is checked, which takes about 100 MB.
-- The commands of closed HTTP connections stay pending, up to 4,096 of 256 KiB, in no budget.
+| A Java client's frame with a million empty operations is parsed before they are counted | True, and fixed: the fields of a frame above 256 KiB are counted first. `FieldCountsTest` | Reading |
+| The commands of closed HTTP connections stay pending, up to 4,096 of 256 KiB | True, and fixed: requests above 2 KiB are `retryable` while 8 MiB are pending. `AdminRequestsTest.largeRequestsAreLimitedByTheirBytesAndKeepOutNoStop` | Reading |
+| One poll shows only 4,096 ready sockets, and so may miss a close | Netty doubles its array after a full poll, so the two polls before a time is adopted covered about 12,000, which is below the connection limits. A poll now has room for 65,536. There is no test. | Reading |
+| Unfinished TLS handshakes on the RESP port delay other clients | With the JDK's engine they could even end the server. Fixed with [drivers-6](bug-drivers-6.md). | Running |

@@ -19,6 +19,11 @@ import java.util.function.Consumer;
 /** Sends requests to the coordinators, with retries and hedging. The first definite reply of any attempt wins. */
 final class AdminRequests {
     private static final int MAX_PENDING_REQUESTS = 4_096;
+    /** A request outlives the connection that brought it, and with it that connection's memory account. */
+    private static final long MAX_PENDING_BYTES = 8 << 20;
+    /** Such a request is exempt from that limit, so that large ones cannot keep out a stop. */
+    private static final int MAX_SMALL_REQUEST_BYTES = 2 << 10;
+
     private static final long MAX_ATTEMPT_TIMEOUT_MS = 30_000;
     /** Reserved at the end of the timeout, so that a coordinator's list of blockers arrives before the deadline. */
     private static final long MAX_REPLY_MARGIN_MS = 1_000;
@@ -40,6 +45,7 @@ final class AdminRequests {
     private long nextRequestId;
     private int leader;
     private int pendingCount;
+    private long pendingBytes;
 
     private record Attempt(Call call, int node, long sentMs) {}
 
@@ -58,15 +64,20 @@ final class AdminRequests {
     }
 
     void sendRequest(AdminRequest request, long timeoutMs, Consumer<AdminReply> callback) {
-        if (pendingCount >= MAX_PENDING_REQUESTS || coordinators.isEmpty()) {
+        boolean lacksMemory =
+                pendingBytes >= MAX_PENDING_BYTES && request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES;
+        if (pendingCount >= MAX_PENDING_REQUESTS || lacksMemory || coordinators.isEmpty()) {
             String reason = coordinators.isEmpty()
                     ? "the topology has no coordinator"
-                    : "the client already has " + MAX_PENDING_REQUESTS + " coordinator requests pending";
+                    : "the client already has " + pendingCount + " coordinator requests pending, with " + pendingBytes
+                            + " bytes";
             env.scheduler().defer(() -> callback.accept(createRetryableReply(request, reason)));
             return;
         }
         pendingCount++;
-        new Call(stampInvocation(request), timeoutMs, callback).sendAttempt();
+        AdminRequest stamped = stampInvocation(request);
+        pendingBytes += stamped.getSerializedSize();
+        new Call(stamped, timeoutMs, callback).sendAttempt();
     }
 
     void onReply(AdminReply reply) {
@@ -232,6 +243,7 @@ final class AdminRequests {
             attemptTimer.cancel();
             requestIds.values().forEach(attempts::remove);
             pendingCount--;
+            pendingBytes -= request.getSerializedSize();
             callback.accept(reply);
         }
     }

@@ -42,6 +42,22 @@ class AdminRequestsTest {
     }
 
     @Test
+    void largeRequestsAreLimitedByTheirBytesAndKeepOutNoStop() {
+        AdminRequest large = AdminRequest.newBuilder()
+                .setCommand(STOP.getCommand().toBuilder().setId("a".repeat(256 << 10)))
+                .build();
+        for (int index = 0; index < 40; index++) {
+            cluster.client.sendAdminRequest(large, 5_000, replies::add);
+        }
+
+        cluster.client.sendAdminRequest(STOP, 5_000, replies::add);
+        cluster.scheduler.runFor(1);
+
+        assertThat(replies).hasSize(8);
+        assertThat(cluster.adminRequests).hasSize(33);
+    }
+
+    @Test
     void waitingCommandHasOneRequestIdAtEachCoordinator() {
         cluster.client.sendAdminRequest(STOP, 30_000, replies::add);
         cluster.scheduler.runFor(29_000);

@@ -155,6 +155,7 @@ final class ClientInput {
     }
 
     private static Envelope decodeRequest(ByteString frame) throws IOException {
+        FieldCounts.checkFieldCount(frame);
         Envelope message = EnvelopeCodec.decodeMessage(frame);
         Envelope request = DataRelays.unwrapMessage(message);
         boolean isAllowed = message.hasDataRelay()

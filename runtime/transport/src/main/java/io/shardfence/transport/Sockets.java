@@ -10,6 +10,7 @@ import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -46,13 +47,18 @@ final class Sockets {
 
     private static final int MAX_READS_PER_TURN = 2;
 
+    /** Above the sum of all connection limits. The router's rules for abandoned writes need one poll to show every close. */
+    private static final int MAX_POLL_EVENT_COUNT = 1 << 16;
+
     private Sockets() {}
 
     static EventLoopGroup createEventLoopGroup(String threadName, int priority) {
         return new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(threadName, true, priority),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                Epoll.isAvailable()
+                        ? EpollIoHandler.newFactory(MAX_POLL_EVENT_COUNT, DefaultSelectStrategyFactory.INSTANCE)
+                        : NioIoHandler.newFactory());
     }
 
     static ByteBufAllocator getAllocator() {

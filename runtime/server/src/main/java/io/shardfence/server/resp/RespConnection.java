@@ -406,7 +406,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return Execution.createError("ERR Protocol error: " + ((Request.Malformed) request).reason());
     }
 
-    private void closeIfUnauthenticated() {
+    void closeIfUnauthenticated() {
         if (!handshake.isAuthenticated()) {
             abortConnection();
         }

@@ -23,10 +23,16 @@ public final class RespServer {
     /** Three quarters of it are reserved at most, which stays below the limits of the routing client and of a shard. */
     private static final long MAX_TRANSFER_BYTES = 40 << 20;
 
+    /** The TLS buffers that a connection can hold before AUTH, which no account counts. */
+    private static final long UNAUTHENTICATED_CONNECTION_BYTES = 64 << 10;
+
     private final RouterContext router;
     private final SocketBudget sockets;
     private final @Nullable String password;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
+    /** The latest open connections. Each must have authenticated by the time that newer ones displace it. */
+    private final Set<RespConnection> recentConnections = new LinkedHashSet<>();
+
     private long nextConnectionId = 1;
     private long acceptCount;
     /** Prepared at the first of the consecutive polls that have accepted connections. Null after a poll without any. */
@@ -78,12 +84,19 @@ public final class RespServer {
         RespConnection connection =
                 new RespConnection(channel, router, new Handshake(password, nextConnectionId++), abandonment);
         connections.add(connection);
+        recentConnections.add(connection);
         router.keyspace().refreshServerTimes();
         channel.pipeline().addLast(connection);
         var unused = channel.closeFuture().addListener(closed -> {
             connections.remove(connection);
+            recentConnections.remove(connection);
             reportIfDrained();
         });
+        if (recentConnections.size() > router.memoryBudget().getLimitBytes() / UNAUTHENTICATED_CONNECTION_BYTES) {
+            RespConnection oldest = recentConnections.iterator().next();
+            recentConnections.remove(oldest);
+            oldest.closeIfUnauthenticated();
+        }
     }
 
     /** Answers the commands that have started, closes every connection, and then runs {@code callback}. */

@@ -347,6 +347,19 @@ class RespConnectionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newerConnectionsDisplaceOnlyOneThatHasNotAuthenticated(boolean authenticates) {
+        TestConnection guarded = new TestConnection(1, "secret");
+        guarded.runCommand("AUTH", authenticates ? "secret" : "wrong");
+
+        for (int index = 0; index < 8_192; index++) {
+            guarded.server.acceptConnection(new EmbeddedChannel());
+        }
+
+        assertThat(guarded.channel.isOpen()).isEqualTo(authenticates);
+    }
+
     @Test
     void connectionThatNeverAuthenticatesIsClosed() {
         TestConnection guarded = new TestConnection(1, "secret");
