@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Range;
@@ -49,12 +50,16 @@ class MovedTablesTest {
                 (path, executor) ->
                         SmallStores.openWithEndlessMoves(path, executor, () -> SmallStores.CAPACITY_BYTES))) {
             int initialCount = ProcessCounters.countOpenFiles();
-            for (int copyId = 0; copyId < copyCount; copyId++) {
-                driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, 50);
-            }
+            List<Long> receivedTables = IntStream.range(0, copyCount)
+                    .mapToObj(copyId -> driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, 50))
+                    .toList();
+            driver.flush();
+            // A shard deletes each received file once its ingestion is durable.
+            receivedTables.forEach(driver.store.getTableFiles()::delete);
             driver.pollUntil(() -> driver.listTableFiles().size() >= copyCount);
 
-            assertThat(ProcessCounters.countOpenFiles() - initialCount).isLessThan(copyCount / 2);
+            driver.pollUntil(() -> ProcessCounters.countOpenFiles() - initialCount < copyCount / 2);
+            assertThat(driver.listTableFiles()).hasSizeGreaterThanOrEqualTo(copyCount);
         }
     }
 

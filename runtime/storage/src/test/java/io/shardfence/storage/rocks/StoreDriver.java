@@ -88,13 +88,14 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Leaves the rows in one file of the last level, if nothing overlaps them. */
-    void ingestRows(int storageId, long firstRow, long endRow) {
+    long ingestRows(int storageId, long firstRow, long endRow) {
         for (long row = firstRow; row < endRow; row++) {
             store.put(createKey(SCRATCH_STORAGE_ID, row), createValue(row));
         }
         KeyRange scratchRange = createRange(SCRATCH_STORAGE_ID, firstRow, endRow);
-        store.ingestTable(transferRows(scratchRange, storageId), null, succeeded -> {});
+        long tableId = copyRows(scratchRange, storageId);
         deleteRange(scratchRange);
+        return tableId;
     }
 
     /** Exports {@code range} and ingests it under {@code storageId}. Returns the id of the table file. */
