@@ -133,6 +133,9 @@ class MembershipCommandsTest {
         cluster.killNode("server-1");
         int oldId =
                 cluster.getLocalCluster().getClusterFile().getNode("server-1").id();
+        for (String directory : List.of("./data/server-2/", "data/server-2/inner", "data")) {
+            cluster.runJson(2, "node", "add", "server-1", "--data-directory", directory);
+        }
         cluster.runJson(0, "node", "add", "server-1", "--data-directory", "data/server-1-new");
 
         ClusterFile file = cluster.getLocalCluster().getClusterFile();
@@ -149,7 +152,7 @@ class MembershipCommandsTest {
         assertThat(Files.getPosixFilePermissions(Path.of(path + ".lock")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-rw----"));
         ClusterFile staleFile = ClusterFile.load(path);
-        cluster.runJson(0, "node", "remove", "server-4");
+        cluster.runJson(0, "node", "remove", "server-4", "--id", "remove");
         cluster.runJson(0, "start");
         waitUntilRemoved("server-4");
         cluster.runJson(0, "node", "add", "server-5");
@@ -167,6 +170,8 @@ class MembershipCommandsTest {
         assertThat(ClusterFile.load(path).getNode("server-4"))
                 .extracting(NodeEntry::id, NodeEntry::zone)
                 .containsExactly(id, "");
+        cluster.runJson(0, "node", "remove", "server-4", "--id", "remove", "--wait");
+        assertThat(listNodes()).contains("server-4");
     }
 
     @Test

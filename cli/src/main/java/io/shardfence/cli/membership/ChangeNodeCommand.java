@@ -40,7 +40,9 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         NodeEntry added = createAddedNode(dropPredecessor(file, removedNames), recorded);
         if (added != null && recorded == null) {
             // Refuses an entry that the file could not hold, such as a port clash, before anything is recorded.
-            ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(file, removedNames), added, removedName);
+            ClusterFileEdits.requireOwnDirectory(
+                    ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(file, removedNames), added, removedName),
+                    added);
         }
         Command.Builder command = Command.newBuilder().setChangeNode(createChange(added, removedName));
         CommandReply reply = submitCommand(admin, "node", command);

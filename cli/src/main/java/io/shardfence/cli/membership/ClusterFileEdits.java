@@ -2,6 +2,7 @@ package io.shardfence.cli.membership;
 
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,20 @@ final class ClusterFileEdits {
     static ClusterFile applyChange(ClusterFile file, @Nullable NodeEntry added, String removedName) {
         ClusterFile result = findNode(file, removedName) == null ? file : file.withLeavingNode(removedName);
         return added == null || findNode(result, added.name()) != null ? result : result.withNode(added);
+    }
+
+    /** Refuses a data directory that is another node's on that host, however it is spelled, or contains or lies in one. */
+    static void requireOwnDirectory(ClusterFile file, NodeEntry added) {
+        Path directory = file.getDataDirectory(added);
+        for (NodeEntry other : file.nodes()) {
+            Path otherDirectory = file.getDataDirectory(other);
+            if (!other.name().equals(added.name())
+                    && other.host().equalsIgnoreCase(added.host())
+                    && (directory.startsWith(otherDirectory) || otherDirectory.startsWith(directory))) {
+                throw new IllegalArgumentException(
+                        "data directory " + directory + " overlaps " + otherDirectory + " of " + other.name());
+            }
+        }
     }
 
     /** Returns {@code file} without the entries of {@code names}, which need not be listed. */

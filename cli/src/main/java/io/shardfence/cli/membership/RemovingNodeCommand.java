@@ -86,10 +86,9 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
     }
 
     private void waitUntilRemoved(AdminClient admin, String name) throws InterruptedException {
-
+        // After a replay, a node of this name that is not leaving is a successor.
         while (admin.getShards().getNodesList().stream()
-                .anyMatch(node -> node.getName().equals(name))) {
-
+                .anyMatch(node -> node.getName().equals(name) && node.getLeaving())) {
             Thread.sleep(POLL_INTERVAL_MS);
         }
         printNotice(Text.escapeUnprintable(name) + " has left the cluster.");
