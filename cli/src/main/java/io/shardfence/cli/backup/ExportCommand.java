@@ -34,11 +34,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "export", description = "Write rows as JSON Lines, from the cluster or from a backup.")
 public final class ExportCommand extends ClusterCommand {
     private static final int BUFFER_BYTES = 256 << 10;
+
+    @Spec
+    private CommandSpec exportSpec;
 
     @Mixin
     private RepositoryOptions.WithBackup repositoryOptions;
@@ -65,6 +70,9 @@ public final class ExportCommand extends ClusterCommand {
     @Override
     public Integer call() throws Exception {
         if (!repositoryOptions.isPresent()) {
+            if (exportSpec.commandLine().getParseResult().hasMatchedOption("--key-file")) {
+                throw new IllegalArgumentException("--key-file needs --repository; the output is never encrypted");
+            }
             return super.call();
         }
         Selection selection = parseSelection();

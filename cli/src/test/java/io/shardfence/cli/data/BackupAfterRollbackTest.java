@@ -55,6 +55,23 @@ class BackupAfterRollbackTest {
     }
 
     @Test
+    void emptyClusterDoesNotSupersedeTheBackupOfALostHistory() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        runBackup();
+        restoreVolumes(nodes);
+
+        assertThat(cluster.runJson(3, "backup", "--repository", getRepositoryPath())
+                        .toString())
+                .contains("restore that first");
+
+        cluster.runJson(0, "restore", "--repository", getRepositoryPath());
+        runBackup();
+        assertThat(TestRows.readRows(cluster)).isEqualTo(Map.of("added", "saved"));
+    }
+
+    @Test
     void unfinishedBackupOfALostHistoryIsPublishedButIsNeitherTheLastBackupNorABase() throws IOException {
         List<String> nodes = List.of("coordinator-1", "server-1");
         saveVolumes(nodes);

@@ -191,6 +191,17 @@ class RestoreSafetyTest {
         assertThat(CLUSTER.getAdmin().getStatus().getHoldsList()).isEmpty();
     }
 
+    @Test
+    void exportOfTheClusterRefusesAKeyFile(@TempDir Path directory) {
+        CLUSTER.runJson(
+                2,
+                "export",
+                "--key-file",
+                "key",
+                "--output",
+                directory.resolve("rows").toString());
+    }
+
     private static JsonNode runRestore(int expectedExitCode, String id) {
         return CLUSTER.runJson(expectedExitCode, "restore", "--repository", repository.toString(), "--id", id);
     }

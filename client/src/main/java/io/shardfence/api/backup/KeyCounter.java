@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /** Counts a cluster's keys, scanning segments of the positions in parallel. */
-final class KeyCounter {
+public final class KeyCounter {
     private static final int SEGMENT_BITS = 4;
     private static final int SEGMENT_SHIFT = Long.SIZE - SEGMENT_BITS;
     private static final int PAGE_KEY_COUNT = 1_000;
@@ -25,7 +25,8 @@ final class KeyCounter {
     }
 
     /** Stops as soon as the answer is known. */
-    static boolean hasMoreKeysThan(ShardfenceClient client, long limit) throws IOException, InterruptedException {
+    public static boolean hasMoreKeysThan(ShardfenceClient client, long limit)
+            throws IOException, InterruptedException {
         AtomicLong keyCount = new AtomicLong();
         ParallelTasks.runTasks(LongStream.range(0, 1 << SEGMENT_BITS).boxed().toList(), segment -> {
             Optional<RowCursor> cursor = Optional.of(

@@ -5,6 +5,7 @@ import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.backup.BackupEvents;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.KeyCounter;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.Catalog;
@@ -98,6 +99,9 @@ public final class RepositoryBackup {
         for (String id : catalog.listPendingIds()) {
             resumeOrDiscardBackup(id);
         }
+        if (!full) {
+            refuseEmptySuccessor();
+        }
         for (int cutCount = 1; ; cutCount++) {
             try {
                 return takeBackup(full, taker);
@@ -107,6 +111,17 @@ public final class RepositoryBackup {
                 }
                 notices.accept("taking a new cut, because " + e.getMessage());
             }
+        }
+    }
+
+    /** An empty backup of a recreated cluster would become the one that a restore selects and that a prune keeps. */
+    private void refuseEmptySuccessor() throws IOException, InterruptedException {
+        Optional<String> newestId = catalog.listBackupIds().stream().max(String::compareTo);
+        if (newestId.isPresent()
+                && !BackupEvents.isBegun(admin, newestId.get())
+                && !KeyCounter.hasMoreKeysThan(client, 0)) {
+            throw Failures.createRejected("this cluster has no rows, and did not take the newest backup, "
+                    + newestId.get() + "; restore that first, or pass --full to add an empty backup");
         }
     }
 
@@ -237,16 +252,28 @@ public final class RepositoryBackup {
         if (commit.getStatus() == OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT) {
             throw Failures.createRetryable("another `shardfence backup` has discarded backup " + id);
         }
-        Failures.requireOk(commit);
+        requireLateEvent(id, commit);
         catalog.publishBackup(manifest);
         // A resumed backup may be that of a predecessor with the same cluster id, and must not reset this cluster's
         // backup age.
-        if (BackupEvents.isBegun(admin, id)) {
-            Failures.requireOk(
-                    BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_FINISH, manifest.getTimeUs()));
+        try {
+            if (BackupEvents.isBegun(admin, id)) {
+                Failures.requireOk(
+                        BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_FINISH, manifest.getTimeUs()));
+            }
+        } catch (AdminException e) {
+            requireLateEvent(id, e.getOutcome());
         }
         catalog.deletePending(id);
         return manifest;
+    }
+
+    /** A refusal, as after the rotation of a token, does not undo the upload. */
+    private static void requireLateEvent(String id, Outcome outcome) {
+        if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {
+            throw Failures.createRetryable(
+                    "backup " + id + " is uploaded, and may be or become visible: " + outcome.getReason());
+        }
     }
 
     private List<ShardCut> listUnfinishedShards(PendingBackup pending) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.shardfence.backup.repository;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.Positions;
@@ -17,6 +18,7 @@ import io.shardfence.protocol.wire.RowList;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -36,6 +38,10 @@ public final class PartWriter {
 
     /** One connection to S3 is slower than a disk. Each pending file is in memory. */
     private static final int MAX_PENDING_FILE_COUNT = 2;
+
+    private static final Comparator<RowCursor> ROW_ORDER = Comparator.comparing(
+                    RowCursor::getPosition, Long::compareUnsigned)
+            .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
 
     private final Repository repository;
     private final String backupId;
@@ -84,11 +90,15 @@ public final class PartWriter {
         storedRowCount = part.getRowCount();
         for (BackupRun.Builder run : part.getRunsBuilderList()) {
             Future<CutPage> request = run.hasNext() ? requestPage(run, run.getNext()) : null;
+            RowCursor previous = null;
             while (request != null) {
                 CutPage page = Failures.awaitResult(request, "read the cut");
                 RowCursor next = page.next();
                 request = next == null ? null : requestPage(run, next);
-                page.rows().get().forEach(this::addRow);
+                for (Row row : page.rows().get()) {
+                    previous = checkOrder(previous, row);
+                    addRow(row);
+                }
                 if (next == null || file.getContents().size() >= maxFileBytes) {
                     finishFile(run, next);
                 }
@@ -97,6 +107,20 @@ public final class PartWriter {
                         WorkProgress.newBuilder().setRowCount(storedRowCount).setByteCount(scannedByteCount));
             }
         }
+    }
+
+    /** The store orders rows by their stored position, which may be damaged, but readers search by that of the key. */
+    private static RowCursor checkOrder(@Nullable RowCursor previous, Row row) throws IOException {
+        RowCursor current = RowCursor.newBuilder()
+                .setPosition(Positions.hashKey(row.getKey()))
+                .setKey(row.getKey())
+                .build();
+        if (previous != null && ROW_ORDER.compare(previous, current) >= 0) {
+            throw new IOException("the row of position " + Positions.formatHex(previous.getPosition()) + " or "
+                    + Positions.formatHex(current.getPosition())
+                    + " is stored at another position; run `shardfence scrub start`");
+        }
+        return current;
     }
 
     private void addRuns() {
