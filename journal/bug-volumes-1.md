@@ -6,8 +6,13 @@
 
 **Cause.** `SalvageSources` compared the bare indexes of two histories, and the lost one was longer.
 
-**Fix.** Each page names the replica's committed [branches](diverged-logs.md). `ReplicaHistories` applies the rule of the elections: of two diverged replicas, the one that lacks a committed branch of the other
-has lost, and if both do, a majority decides. A lost replica is read last, and its rows are reported as `older`. An undecided history is a warning, and exit 3.
+**Fix.** Each page names the replica's committed [branches](diverged-logs.md) and its leadership ids. Two replicas have diverged if one has applied past a branch of the other without it, or further under a lower id.
+Only a majority decides between them; otherwise `salvage` reads the one that an election would prefer, warns, and exits 3. A lost replica is read last, and its rows are reported as `older`.
+
+**Wrong guess.** The first fix compared only branches, and let the replica with the branch win. A model that attacked it (quorum-4) got exit 0 with a lost history again: a restored pair that has heard the late node's
+term begins no branch, and wins by its term.
+
+**Limit.** A lost replica that has applied less than the first, and that no branch contradicts, looks like a lagging one. Its rows are read only for a block that the others cannot read.
 
 **Rejected.** Refusing reads on a replica whose divergence is confirmed: without a leader nothing confirms it.
 
@@ -16,4 +21,4 @@ A removed coordinator's topology cannot mislead it: the topology is read lineari
 
 **Cost.** The rows that a replica retains beside a rebuild name no branches, so in a shard that has one they count as `older`.
 
-**Tests.** `SalvageTest.replicaOfALostHistoryIsReadLastDespiteItsHigherIndex`, `onlyAMajorityDecidesBetweenHistoriesThatBothHaveABranch`, `DivergenceTest.committedBranchesTellTheHistoriesApart`, `RestoreSafetyTest.salvageDuringARestoreExitsWith3`.
+**Tests.** `SalvageTest.replicaOfALostHistoryIsReadLastDespiteItsHigherIndex`, `historyThatHasWonByItsTermIsReadFirst`, `onlyAMajorityDecidesBetweenHistoriesThatBothHaveABranch`, `DivergenceTest.committedBranchesTellTheHistoriesApart`, `RestoreSafetyTest.salvageDuringARestoreExitsWith3`.

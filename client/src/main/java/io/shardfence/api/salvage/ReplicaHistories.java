@@ -8,18 +8,24 @@ import java.util.List;
 
 /** Tells which replicas hold a history that their shard has lost, in a restore of volumes or through {@code recover --trust-disks}. */
 record ReplicaHistories(Collection<SalvagePage> answers, int memberCount) {
-    /** Returns whether one of two replicas has applied past a committed branch of the other without it. */
+    /** Returns whether the branches or the leadership ids of two replicas show that no log holds both their states. */
     static boolean haveDiverged(SalvagePage first, SalvagePage second) {
-        return lacksBranch(first, second, first.getAppliedIndex())
-                || lacksBranch(second, first, second.getAppliedIndex());
+        return contradicts(first, second) || contradicts(second, first);
     }
 
-    /** No replica supports a log that lacks its committed branches. If two lack each other's, only a majority decides. */
+    /** Returns whether a majority holds another history. No lesser evidence proves which one has answered clients last. */
     boolean hasLost(SalvagePage answer) {
+        return answers.stream().filter(other -> haveDiverged(answer, other)).count() > memberCount / 2;
+    }
+
+    /** Returns whether an election would prefer another history: for its committed branches, or else for its term. */
+    boolean hasProbablyLost(SalvagePage answer) {
         return answers.stream()
                 .anyMatch(other -> haveDiverged(answer, other)
-                        && !hasAllBranches(answer, other)
-                        && (hasAllBranches(other, answer) || isHeldByMajority(other)));
+                        && !hasLost(other)
+                        && hasAllBranches(other, answer)
+                        && (!hasAllBranches(answer, other)
+                                || other.getAppliedLeadershipId() > answer.getAppliedLeadershipId()));
     }
 
     /** Returns whether the history of {@code answer} has won against every other. */
@@ -27,11 +33,11 @@ record ReplicaHistories(Collection<SalvagePage> answers, int memberCount) {
         return !hasLost(answer) && answers.stream().allMatch(other -> !haveDiverged(answer, other) || hasLost(other));
     }
 
-    private boolean isHeldByMajority(SalvagePage history) {
-        return answers.stream()
-                        .filter(answer -> hasAllBranches(answer, history))
-                        .count()
-                > memberCount / 2;
+    private static boolean contradicts(SalvagePage answer, SalvagePage other) {
+        return lacksBranch(answer, other, answer.getAppliedIndex())
+                || (answer.getAppliedIndex() >= other.getAppliedIndex()
+                        && answer.getAppliedLeadershipId() != 0
+                        && answer.getAppliedLeadershipId() < other.getAppliedLeadershipId());
     }
 
     private static boolean hasAllBranches(SalvagePage answer, SalvagePage other) {

@@ -26,8 +26,8 @@ public final class SalvageSources {
     private final int voterCount;
     /** The latest answer of each replica that has answered every probe. */
     private final Map<String, SalvagePage> answersByNode = new LinkedHashMap<>();
-    /** The first end of its log that each recovered replica has reported. */
-    private final Map<String, Long> logIndexesByNode = new HashMap<>();
+    /** The first answer in which each recovered replica has reported the end of its log. */
+    private final Map<String, SalvagePage> logEndsByNode = new HashMap<>();
 
     /** {@code readersByNode} has every node that may be a member. At least {@code voterCount} of them are voters. */
     public SalvageSources(Map<String, ReplicaReader> readersByNode, int voterCount) {
@@ -83,9 +83,10 @@ public final class SalvageSources {
                 && answersByNode.values().stream().noneMatch(SalvagePage::getReplayingLog)) {
             return true;
         }
-        long appliedIndex = sortAnswers().get(0).getValue().getAppliedIndex();
-        long coveredLogCount = logIndexesByNode.values().stream()
-                .filter(logIndex -> logIndex <= appliedIndex)
+        SalvagePage newest = sortAnswers().get(0).getValue();
+        long coveredLogCount = logEndsByNode.values().stream()
+                .filter(logEnd -> logEnd.getLastLogIndex() <= newest.getAppliedIndex()
+                        && logEnd.getLastLogLeadershipId() <= newest.getAppliedLeadershipId())
                 .count();
         return readersByNode.size() - coveredLogCount <= voterCount / 2;
     }
@@ -108,7 +109,7 @@ public final class SalvageSources {
                 SalvagePage answer = reply.join().getSalvage();
                 answersByNode.put(node, answer);
                 if (!answer.getReplayingLog() && answer.hasLastLogIndex()) {
-                    logIndexesByNode.putIfAbsent(node, answer.getLastLogIndex());
+                    logEndsByNode.putIfAbsent(node, answer);
                 }
             } catch (CompletionException e) {
                 answersByNode.remove(node);
@@ -123,6 +124,7 @@ public final class SalvageSources {
     private List<Map.Entry<String, SalvagePage>> sortAnswers() {
         return answersByNode.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(Comparator.comparing(getHistories()::hasLost)
+                        .thenComparing(getHistories()::hasProbablyLost)
                         .thenComparingLong(answer -> -answer.getAppliedIndex())))
                 .toList();
     }

@@ -116,6 +116,32 @@ class SalvageTest {
     }
 
     @Test
+    void historyThatHasWonByItsTermIsReadFirst() throws Exception {
+        ReplicaReader current = createReplica(ALL_POSITIONS, createIndexes(9, 9).setAppliedLeadershipId(3));
+        for (SalvagePage.Builder lost : List.of(createIndexes(90, 90), createBranched(90, 7))) {
+            ReplicaReader diverged = createReplica(ALL_POSITIONS, lost.setAppliedLeadershipId(2));
+
+            SalvageSources sources = probeReplicas(diverged, current, current);
+
+            assertThat(sources.listReaders()).containsExactly(current, current, diverged);
+            assertThat(sources.listWarnings()).isEmpty();
+            assertThat(probeReplicas(diverged, current, DEAD_REPLICA).listWarnings())
+                    .anyMatch(warning -> warning.contains("different histories"));
+        }
+    }
+
+    @Test
+    void unappliedEntriesOfALaterTermAreNotCoveredByAHigherIndex() throws Exception {
+        ReplicaReader diverged =
+                createReplica(ALL_POSITIONS, createIndexes(90, 90).setAppliedLeadershipId(2));
+        ReplicaReader unapplied = createReplica(
+                ALL_POSITIONS, createIndexes(5, 9).setAppliedLeadershipId(2).setLastLogLeadershipId(3));
+
+        assertThat(probeReplicas(diverged, unapplied, DEAD_REPLICA).listWarnings())
+                .isNotEmpty();
+    }
+
+    @Test
     void replicaThatHasNotReachedABranchIsOrderedByItsIndex() throws Exception {
         ReplicaReader lagging = createReplica(ALL_POSITIONS, createIndexes(4, 4));
         ReplicaReader unapplied = createReplica(ALL_POSITIONS, createBranched(3, 5));

@@ -307,6 +307,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public long getLastLogLeadershipId() {
+        return log.getLastPosition().term();
+    }
+
+    @Override
     public List<RaftBranch> getCommittedBranches() {
         return log.branches.getThrough(Math.max(state.commitIndex, applier.getAppliedIndex()));
     }

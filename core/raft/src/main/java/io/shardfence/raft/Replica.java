@@ -118,6 +118,11 @@ public interface Replica {
      */
     long getAppliedLeadershipId();
 
+    /** Returns the id of the leadership that wrote the entry at {@link #getLastLogIndex}. */
+    default long getLastLogLeadershipId() {
+        return getAppliedLeadershipId();
+    }
+
     /** Returns the newest committed branches. Replicas that disagree on one hold different histories. */
     default List<RaftBranch> getCommittedBranches() {
         return List.of();

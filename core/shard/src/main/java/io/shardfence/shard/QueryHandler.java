@@ -201,14 +201,17 @@ final class QueryHandler {
         if (closed) {
             respond.accept(createReply(ResultCode.RESULT_CODE_UNAVAILABLE));
         } else {
+            long appliedLeadershipId = replica.getAppliedLeadershipId();
             new SalvageReader(server, state, replica.getAppliedIndex(), replica.isReplayingLog())
-                    .readPage(request, reply -> respond.accept(addLogIndexes(reply)));
+                    .readPage(request, reply -> respond.accept(addLogIndexes(reply, appliedLeadershipId)));
         }
     }
 
-    private ShardQueryReply.Builder addLogIndexes(ShardQueryReply.Builder reply) {
+    private ShardQueryReply.Builder addLogIndexes(ShardQueryReply.Builder reply, long appliedLeadershipId) {
         return reply.setSalvage(reply.getSalvage().toBuilder()
                 .setLastLogIndex(replica.getLastLogIndex())
+                .setLastLogLeadershipId(replica.getLastLogLeadershipId())
+                .setAppliedLeadershipId(appliedLeadershipId)
                 .addAllBranches(replica.getCommittedBranches())
                 .setLastRowChangeIndex(
                         Math.min(lastRowChangeIndex, reply.getSalvage().getAppliedIndex())));
