@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: a drawn cluster, workload and fault mix, then the liveness phase, then the history checker. */
 public final class SeededRun {
+    private static final int QUORUM_ROLLBACK_SEED_INTERVAL = 8;
     private static final int MAX_INITIAL_CHUNK_COUNT = 80;
     private static final int MAX_CHUNK_COUNT = 2 * MAX_INITIAL_CHUNK_COUNT;
     /** Stretches a run so that its faults outlast the product's longest timeouts. */
@@ -133,6 +134,9 @@ public final class SeededRun {
                 ? new BackupWorkload(cluster, simulation.getRecorder())::stop
                 : () -> {};
         faults.start();
+        if (seed % QUORUM_ROLLBACK_SEED_INTERVAL == 0) {
+            faults.scheduleQuorumRollback();
+        }
         cluster.getScheduler().runFor(timeScale * Draws.drawLogUniform(random, 2_000, 20_000));
         if (Draws.drawChance(random, 0.04)) {
             runCopyOutage(networkFaults, operators);

@@ -1,6 +1,8 @@
 package io.shardfence.simulator.fault;
 
+import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.simulator.cluster.Draws;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
@@ -23,6 +25,8 @@ public final class FaultInjector {
     private static final long MAX_CLOCK_OFFSET_US = 3_600_000_000L;
 
     private static final long STEP_DOWN_TIMEOUT_MS = 1_000;
+    private static final long QUORUM_COMMIT_DURATION_MS = 300;
+    private static final long QUORUM_ROLLBACK_DURATION_MS = 2_000;
 
     private final SimulatedCluster cluster;
     private final OperatorClient operator;
@@ -72,6 +76,50 @@ public final class FaultInjector {
         cluster.getTimeline().addLine(() -> "faults begin: " + new TreeSet<>(weightedKinds));
         wrongDisks.copyDisksWhile(() -> active);
         scheduleRandomFault();
+    }
+
+    /**
+     * Adds the sequence that an old disk needs to lose an entry, which single faults seldom form: a leader commits with one
+     * follower, that follower returns with its earlier disk, and the leader is cut off.
+     */
+    public void scheduleQuorumRollback() {
+        cluster.getScheduler().schedule(random.nextLong(QUORUM_ROLLBACK_DURATION_MS), () -> {
+            if (active && !beginQuorumRollback()) {
+                scheduleQuorumRollback();
+            }
+        });
+    }
+
+    private boolean beginQuorumRollback() {
+        ShardInfo shard = Draws.pickOne(random, cluster.getTopology().getShardsList());
+        SimulatedNode leader = cluster.findShardLeader(shard.getId()).orElse(null);
+        List<SimulatedNode> followers = shard.getReplicasList().stream()
+                .map(cluster::getNode)
+                .filter(node -> !node.equals(leader))
+                .toList();
+        if (leader == null
+                || followers.size() != 2
+                || followers.get(0).getDisk().isCorrupt()) {
+            return false;
+        }
+        SimulatedNode rolledBack = followers.get(0);
+        FakeDisk oldDisk = rolledBack.getDisk().copy();
+        isolateNode(followers.get(1), QUORUM_COMMIT_DURATION_MS);
+        cluster.getScheduler().schedule(QUORUM_COMMIT_DURATION_MS, () -> {
+            if (active && wrongDisks.canDamage(rolledBack)) {
+                cluster.getTimeline().addLine(() -> "FAULT: " + rolledBack + " returns with its disk from before");
+                isolateNode(leader, QUORUM_ROLLBACK_DURATION_MS);
+                wrongDisks.installDisk(rolledBack, oldDisk).run();
+            }
+        });
+        return true;
+    }
+
+    private void isolateNode(SimulatedNode node, long durationMs) {
+        int fault = ++faultCount;
+        cluster.getTimeline().addLine(() -> "FAULT " + fault + ": isolation of " + node + " for " + durationMs + " ms");
+        activeFaults.put(fault, networkFaults.isolateNode(node, true, true));
+        cluster.getScheduler().schedule(durationMs, () -> endFault(fault));
     }
 
     /** Ends every fault. Clocks stay wrong. */

@@ -134,7 +134,7 @@ final class WrongDisks {
                 && node.getRaftHost().describeRebuilds().isEmpty();
     }
 
-    private Runnable installDisk(SimulatedNode node, FakeDisk disk) {
+    Runnable installDisk(SimulatedNode node, FakeDisk disk) {
         damagedNodes.put(node.getInfo().getRole(), node);
         node.replaceDisk(disk);
         return node::start;
