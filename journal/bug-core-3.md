@@ -21,6 +21,9 @@ voter is promoted only when the servers name it. The two sets intersect (`growth
 | An announcement to all, without exception | One dead server would block `node add`, against the simulator's liveness phase. |
 | **Up to three witnesses, and all but one** | Chosen. From four servers on it also covers one old server disk. Of three servers it needs two, or one dead server would block every restart. |
 
+**Two faults that a third model found in this.** I had exempted the founder, so that a new cluster needs no server. But the first coordinator, wiped and started with its original `--bootstrap` and cluster file, is a founder too,
+and acknowledged a stop alone. It now waits like any other. And `recover --trust-disks` required a quorum of the merely possible voters, so it refused the case for which the manual offered it: an added coordinator that never starts.
+
 **Limit.** All witnesses can be ignorant only through further wrong disks: two of three servers, one of which has heard no coordinator since before the growth, or removed servers that still run.
 
 **Shards.** No command changes the replica count. A shard with one voter has one replica, for which no old disk is covered.

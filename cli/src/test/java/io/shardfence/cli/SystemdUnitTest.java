@@ -68,11 +68,16 @@ class SystemdUnitTest {
 
         Files.delete(obstacle);
         Process process = coordinator.start();
+        Process server = new ProcessBuilder(coordinator.command().get(0), "server", "--node=server-1", "--cluster=" + file.path())
+                .redirectErrorStream(true)
+                .redirectOutput(stateDirectory.resolve("server.log").toFile())
+                .start();
         try (AdminClient admin = AdminClient.connect(file)) {
             TestCluster.waitUntil("the marker is deleted", () -> !Files.exists(marker));
             assertThat(admin.getStatus().getLeader()).isEqualTo("coordinator-1");
         } finally {
             process.destroyForcibly().waitFor();
+            server.destroyForcibly().waitFor();
         }
     }
 

@@ -52,7 +52,6 @@ final class RaftGroup implements Replica {
     private long savedCommitIndex;
     private MembershipTarget target = MembershipTarget.NONE;
     private boolean closed;
-    private boolean bootstrapped;
 
     RaftGroup(int id, HostContext host, RaftHardState stored, RaftCheckpoint checkpoint) {
         this.id = id;
@@ -101,7 +100,6 @@ final class RaftGroup implements Replica {
 
     /** Writes the first entry, which is the same on all founders. */
     void bootstrap(List<Integer> voters) {
-        bootstrapped = true;
         state.term = 1;
         state.initialized = true;
         if (log.getLastIndex() == 0) {
@@ -114,11 +112,6 @@ final class RaftGroup implements Replica {
                             .build()));
         }
         saveState();
-    }
-
-    /** Returns whether this process has called {@link #bootstrap}, and no leader has written an entry. */
-    boolean isFounding() {
-        return bootstrapped && log.getLastIndex() <= 1;
     }
 
     void start() {

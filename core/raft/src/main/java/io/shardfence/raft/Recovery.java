@@ -169,7 +169,7 @@ final class Recovery {
     }
 
     private List<Integer> listMissingWitnesses() {
-        return hasEnoughAnswers() || group.isFounding()
+        return hasEnoughAnswers()
                 ? List.of()
                 : host.soleVoter.listMissingWitnesses(getLatestMembership(findBest(answers.values())));
     }
@@ -243,8 +243,10 @@ final class Recovery {
     }
 
     private boolean hasLiveQuorumWithout(List<Integer> excludedNodes) {
+        // A node that only may have become a voter is no part of the quorum that the logs require.
+        Set<Integer> voters = getLoggedVoters();
         return Quorums.hasQuorum(
-                List.copyOf(getPresumedVoters()),
+                voters.isEmpty() ? group.state.contacts : List.copyOf(voters),
                 node -> (hasEmptyDisk(node) || host.peers.isAlive(node)) && !excludedNodes.contains(node));
     }
 
@@ -409,7 +411,7 @@ final class Recovery {
                     && group.keptCommits.reachesOwnCommit(getPosition(best))
                     && !isAmbiguous(best)
                     && host.soleVoter.allowsRecovery(
-                            getLatestMembership(best), group.isFounding() && best.getLastIndex() <= 1, subset.keySet())
+                            getLatestMembership(best), best.getLastIndex() <= 1, subset.keySet())
                     && areSufficient(subset, best)) {
                 if (isResuming()) {
                     // These peers allow an ordinary recovery, which needs no coordinator.
@@ -581,10 +583,16 @@ final class Recovery {
     }
 
     private Set<Integer> getKnownVoters() {
+        Set<Integer> voters = getLoggedVoters();
+        voters.addAll(host.soleVoter.listPossibleVoters(getLatestMembership(findBest(answers.values()))));
+        return voters;
+    }
+
+    private Set<Integer> getLoggedVoters() {
         Set<Integer> voters = new TreeSet<>(getKnownCommit().getMembership().getVotersList());
-        RaftRecoveryReply best = findBest(answers.values());
-        best.getMembershipsList().forEach(membership -> voters.addAll(membership.getVotersList()));
-        voters.addAll(host.soleVoter.listPossibleVoters(getLatestMembership(best)));
+        findBest(answers.values())
+                .getMembershipsList()
+                .forEach(membership -> voters.addAll(membership.getVotersList()));
         return voters;
     }
 

@@ -46,15 +46,14 @@ final class SoleVoterCheck {
         return evidence == null || !isSoleVoter(voters) || evidence.isAnnounced(learner);
     }
 
-    /** The founder of a new group neither listens nor waits for witnesses. */
+    /** A founder does not listen. It waits for the witnesses, because its disk may have been wiped after the growth. */
     boolean allowsRecovery(RaftMembership membership, boolean isFounder, Set<Integer> answeredNodes) {
         Set<Integer> nodes = listPossibleVoters(membership);
         RaftMembership possible =
                 RaftMembership.newBuilder().addAllVoters(nodes).build();
         return nodes.isEmpty()
-                || ((isFounder
-                                || (host.getUptimeMs() >= LISTEN_MS
-                                        && listMissingWitnesses(membership).isEmpty()))
+                || ((isFounder || host.getUptimeMs() >= LISTEN_MS)
+                        && listMissingWitnesses(membership).isEmpty()
                         && host.options
                                 .recoveryRules()
                                 .hasEnoughAnswers(host.nodeId, List.of(possible), answeredNodes));

@@ -110,6 +110,32 @@ class SoleCoordinatorTest {
     }
 
     @Test
+    void founderWaitsForTheServerToo() {
+        founder.start();
+        simulation.getScheduler().runFor(20_000);
+        assertThat(founder.getRaftHost().getElectionCount()).isZero();
+
+        simulation.startCluster();
+    }
+
+    @Test
+    void trustEndsTheWaitForAnAddedCoordinatorThatNeverStarts() {
+        simulation.startCluster();
+        var info = ClusterShape.createNode(3, NodeRole.NODE_ROLE_COORDINATOR);
+        changeNode(
+                "add", ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId()));
+        cluster.addNode(info);
+        simulation.getScheduler().runFor(5_000);
+        founder.getProcess().crash();
+        founder.start();
+        simulation.getScheduler().runFor(5_000);
+
+        founder.getRaftHost().trustDisks();
+
+        changeNode("remove", ChangeNodeCommand.newBuilder().setRemove(info.getName()));
+    }
+
+    @Test
     void removedCoordinatorsInTheClusterFileAreNotAwaited() {
         simulation.startCluster();
         addCoordinators();
