@@ -10,6 +10,9 @@
 **Fix.** The exemption from revocation is now per group, and needs a token that was announced since the peer's last start. A follower that has one answers a plain request with it. For the leader that equals a late delivery of the announcement,
 which the token's proof already tolerates. Agreeing to the plain revocation would have been simpler, but voids the token, and with it the restart of that server beside a dead one.
 
+**The opposite case**, which a model attacking this fix found: one survivor misses the server's restart, and keeps its used token. After the server's death it blocked the revocation with a proof that nobody could activate.
+A recovery request now names the token of that start, and the survivors tell each other that it is obsolete. If the only survivor that saw the start restarts before that, the knowledge is lost, and the group waits as it would after two close crashes.
+
 **Cost.** None measured. The model has no presumptions of death, so it is unchanged.
 
-**Tests.** `RestartBesideDeadVoterTest.leaderThatMissedAShutdownLearnsItsTokenFromTheFollower` and `voterThatShutsDownWithoutATokenIsRevoked`.
+**Tests.** `RestartBesideDeadVoterTest.leaderThatMissedAShutdownLearnsItsTokenFromTheFollower`, `survivorThatMissedARestartLearnsThatTheTokenIsObsolete` and `voterThatShutsDownWithoutATokenIsRevoked`.

@@ -68,7 +68,8 @@ class SystemdUnitTest {
 
         Files.delete(obstacle);
         Process process = coordinator.start();
-        Process server = new ProcessBuilder(coordinator.command().get(0), "server", "--node=server-1", "--cluster=" + file.path())
+        Process server = new ProcessBuilder(
+                        coordinator.command().get(0), "server", "--node=server-1", "--cluster=" + file.path())
                 .redirectErrorStream(true)
                 .redirectOutput(stateDirectory.resolve("server.log").toFile())
                 .start();

@@ -277,7 +277,7 @@ final class Recovery {
 
     void onRequest(int peer, RaftRecoveryRequest request) {
         group.keptCommits.onRequest(peer, request);
-        group.revocation.onPeerStart(peer);
+        group.revocation.onPeerStart(peer, request.getShutdownToken());
         if (request.getEmptyDisk()) {
             emptyDiskRequestTimesMs.put(peer, host.getNowMs());
         } else {
@@ -383,8 +383,10 @@ final class Recovery {
         nodes.addAll(group.state.contacts);
         nodes.add(group.getLeader());
         nodes.removeAll(List.of(0, host.nodeId));
-        RaftRecoveryRequest.Builder request =
-                RaftRecoveryRequest.newBuilder().setRequestId(requestId).setEmptyDisk(!group.state.initialized);
+        RaftRecoveryRequest.Builder request = RaftRecoveryRequest.newBuilder()
+                .setRequestId(requestId)
+                .setEmptyDisk(!group.state.initialized)
+                .setShutdownToken(storedToken);
         group.keptCommits.addOwnCommit(request);
         group.conflicts.addEntries(request);
         for (int node : nodes) {

@@ -29,6 +29,8 @@ final class Revocation {
     private final RaftGroup group;
     private final HostContext host;
     private final Map<Integer, Shutdown> shutdownsByNode = new TreeMap<>();
+    /** The token with which each peer last started. The other survivor may have missed that start. */
+    private final Map<Integer, Long> obsoleteTokensByNode = new TreeMap<>();
 
     /** The peer has acknowledged no entry of this replica after {@code lastIndex}, not even in a delayed message. */
     private record Shutdown(RaftRevocation request, long lastIndex) {}
@@ -63,8 +65,27 @@ final class Revocation {
     }
 
     /** A replica asks for recovery answers after every start, which may use up its token. */
-    void onPeerStart(int peer) {
+    void onPeerStart(int peer, long token) {
         shutdownsByNode.remove(peer);
+        obsoleteTokensByNode.put(peer, token);
+    }
+
+    private void discardObsoleteShutdown(RaftRevocation message) {
+        shutdownsByNode.computeIfPresent(
+                message.getNode(),
+                (node, known) -> known.request().getShutdownToken() == message.getObsoleteToken() ? null : known);
+    }
+
+    private boolean hasObsoleteToken(RaftRevocation message) {
+        return message.getShutdownToken() != 0
+                && message.getShutdownToken() == obsoleteTokensByNode.getOrDefault(message.getNode(), 0L);
+    }
+
+    private RaftRevocation createPlainRequest(int node) {
+        return RaftRevocation.newBuilder()
+                .setNode(node)
+                .setObsoleteToken(obsoleteTokensByNode.getOrDefault(node, 0L))
+                .build();
     }
 
     /** Returns null unless {@code node} has left a token for this group. A replica that had not recovered leaves none. */
@@ -79,7 +100,7 @@ final class Revocation {
 
     private @Nullable RaftRevocation createRequest(int node) {
         if (host.peers.isPresumedDead(node) && findCurrentShutdown(node) == null) {
-            return RaftRevocation.newBuilder().setNode(node).build();
+            return createPlainRequest(node);
         }
         Shutdown shutdown = shutdownsByNode.get(node);
         return shutdown == null || host.peers.isAlive(node) ? null : shutdown.request();
@@ -87,8 +108,11 @@ final class Revocation {
 
     void onRequest(int leader, RaftRevocation request) {
         int node = request.getNode();
+        discardObsoleteShutdown(request);
         Shutdown shutdown = findCurrentShutdown(node);
-        if (isInForce(request, group.log.memberships.getLatest())) {
+        if (hasObsoleteToken(request)) {
+            sendReply(leader, createPlainRequest(node));
+        } else if (isInForce(request, group.log.memberships.getLatest())) {
             saveProof(request);
         } else if (request.getShutdownToken() != 0) {
             // The reply shows that this replica has entered no later term with the vote of that node.
@@ -110,6 +134,10 @@ final class Revocation {
 
     /** Issues the proof, unless {@code peer} lacks an entry that the revoked voter may have helped to commit. */
     void onReply(Leader leader, int peer, RaftRevocation reply) {
+        discardObsoleteShutdown(reply);
+        if (reply.getObsoleteToken() != 0 || hasObsoleteToken(reply)) {
+            return;
+        }
         RaftMembership membership = group.log.memberships.getLatest();
         RaftRevocation proof = reply.toBuilder()
                 .setMembershipIndex(MembershipHistory.getOriginIndex(membership))

@@ -305,4 +305,23 @@ class RestartBesideDeadVoterTest {
 
         cluster.commitCommands(1);
     }
+
+    /** Node 1 leads. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void survivorThatMissedARestartLearnsThatTheTokenIsObsolete(int cutNode) {
+        cluster.scheduler.repeat(100, () -> List.of(1, 2, 3).forEach(cluster::redeemTokens));
+        cluster.sealNode(3);
+        cluster.scheduler.runFor(REVOCATION_MS);
+        cluster.network.blockLink(3, cutNode);
+        cluster.restartNode(3);
+        cluster.waitUntil(() -> cluster.getReplica(3).recovery.isComplete());
+        cluster.crashNode(3);
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runFor(20_000);
+
+        cluster.restartNode(2);
+
+        cluster.commitCommands(1);
+    }
 }
