@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.env.KeyRange;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Range;
@@ -43,24 +43,34 @@ class MovedTablesTest {
     }
 
     @Test
-    void smallCopiesKeepFewFilesOpenBeforeTheyAreMerged() {
+    void smallCopiesKeepFewFilesOpenBeforeTheyAreMerged() throws IOException {
         int copyCount = 160;
         try (StoreDriver driver = new StoreDriver(
                 directory,
                 (path, executor) ->
                         SmallStores.openWithEndlessMoves(path, executor, () -> SmallStores.CAPACITY_BYTES))) {
-            int initialCount = ProcessCounters.countOpenFiles();
-            List<Long> receivedTables = IntStream.range(0, copyCount)
-                    .mapToObj(copyId -> driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, 50))
-                    .toList();
-            driver.flush();
-            // A shard deletes each received file once its ingestion is durable.
-            receivedTables.forEach(driver.store.getTableFiles()::delete);
+            for (int copyId = 0; copyId < copyCount; copyId++) {
+                driver.ingestRows(StoreDriver.getCopyStorageId(copyId), 0, 50);
+                assertThat(countOpenTableFiles()).isLessThan(copyCount / 2);
+            }
             driver.pollUntil(() -> driver.listTableFiles().size() >= copyCount);
 
-            driver.pollUntil(() -> ProcessCounters.countOpenFiles() - initialCount < copyCount / 2);
-            assertThat(driver.listTableFiles()).hasSizeGreaterThanOrEqualTo(copyCount);
+            assertThat(countOpenTableFiles()).isPositive().isLessThan(copyCount / 2);
         }
+    }
+
+    /** Omits the received files in a subdirectory, which a shard deletes after their ingestion but the driver keeps. */
+    private long countOpenTableFiles() throws IOException {
+        File stateDirectory = directory.resolve("state").toFile().getCanonicalFile();
+        long count = 0;
+        for (File descriptor : new File("/proc/self/fd").listFiles()) {
+            File file = descriptor.getCanonicalFile();
+            count += stateDirectory.equals(file.getParentFile())
+                            && file.getName().endsWith(".sst")
+                    ? 1
+                    : 0;
+        }
+        return count;
     }
 
     @Test

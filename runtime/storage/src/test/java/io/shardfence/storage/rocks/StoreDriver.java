@@ -88,14 +88,13 @@ final class StoreDriver implements AutoCloseable {
     }
 
     /** Leaves the rows in one file of the last level, if nothing overlaps them. */
-    long ingestRows(int storageId, long firstRow, long endRow) {
+    void ingestRows(int storageId, long firstRow, long endRow) {
         for (long row = firstRow; row < endRow; row++) {
             store.put(createKey(SCRATCH_STORAGE_ID, row), createValue(row));
         }
         KeyRange scratchRange = createRange(SCRATCH_STORAGE_ID, firstRow, endRow);
-        long tableId = copyRows(scratchRange, storageId);
+        store.ingestTable(transferRows(scratchRange, storageId), null, succeeded -> {});
         deleteRange(scratchRange);
-        return tableId;
     }
 
     /** Exports {@code range} and ingests it under {@code storageId}. Returns the id of the table file. */
