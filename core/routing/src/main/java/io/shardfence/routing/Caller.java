@@ -24,7 +24,7 @@ public final class Caller {
         suspended = true;
     }
 
-    /** Withdraws the abandonment if {@code isWaiting}, and else makes it final. */
+    /** Ends any suspension, and withdraws the abandonment if {@code isWaiting}. */
     public void endSuspension(boolean isWaiting) {
         suspended = false;
         if (isWaiting) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A closed socket answers output with a reset, so only a connection without output can hide its close for long. Such a
  * connection reads ahead. After a stall of the event loop the close may be old, so the connection drains its backlog before
- * any of its writes goes on.
+ * any of its writes goes on. One that can neither read nor reply for long runs its writes as abandoned until it has replied.
  *
  * <p>Reading ahead also unblocks a client that sends a whole pipeline before it reads any reply.
  */
@@ -43,6 +43,14 @@ final class ReadAhead {
     /** Counted in checks, so that a pause of this process counts against no client. */
     private long deadlockedMs;
 
+    /** The write count of the replies when reading first stopped after them, or -1, and the time of that. */
+    private long blockedWriteCount = -1;
+
+    private long blockedSinceNs;
+    /** The client may have timed out, and only a reply can show that. */
+    private boolean suspected;
+
+    private boolean resetCheckScheduled;
     private boolean blockedCheckScheduled;
     private boolean draining;
     private boolean closed;
@@ -58,6 +66,8 @@ final class ReadAhead {
         void onDrainEnded(boolean mayHaveClosed);
 
         void onReadAheadStarted();
+
+        void onSuspicionChanged();
 
         /** The client reads no reply, and the connection has no memory for more of its input. */
         void onDeadlock();
@@ -77,6 +87,24 @@ final class ReadAhead {
 
     boolean isDraining() {
         return draining;
+    }
+
+    boolean isSuspected() {
+        return suspected;
+    }
+
+    /** Ends a suspicion once a reply has drawn no reset. */
+    void finishTurn() {
+        if (suspected && !resetCheckScheduled && replies.getWriteCount() != blockedWriteCount) {
+            resetCheckScheduled = true;
+            runAfterRoundTrips(() -> {
+                resetCheckScheduled = false;
+                suspected = false;
+                if (!closed && channel.isActive()) {
+                    listener.onSuspicionChanged();
+                }
+            });
+        }
     }
 
     /** Returns whether to read input for which the connection has no use yet. */
@@ -103,6 +131,10 @@ final class ReadAhead {
         if (!blockedCheckScheduled && !closed) {
             blockedCheckScheduled = true;
             long writeCount = replies.getWriteCount();
+            if (!suspected && (writeCount != blockedWriteCount || replies.isWriting())) {
+                blockedWriteCount = writeCount;
+                blockedSinceNs = channel.eventLoop().ticker().nanoTime();
+            }
             var unused = channel.eventLoop()
                     .schedule(() -> checkBlockedInput(writeCount), LoopMonitor.MIN_STALL_MS, TimeUnit.MILLISECONDS);
         }
@@ -125,6 +157,10 @@ final class ReadAhead {
             listener.onDeadlock();
             return;
         }
+        if (!closed && !suspected && hasBeenBlockedForLong()) {
+            suspected = true;
+            listener.onSuspicionChanged();
+        }
         if (monitor.getStallCount() != checkedStallCount) {
             startDrain();
         } else if (isSilent && hasMemory()) {
@@ -134,6 +170,15 @@ final class ReadAhead {
         if (isBlocked) {
             onReadingStopped();
         }
+    }
+
+    /** A command that waits for memory has no deadline. A pause is left to the drain, and unread output turns a close into a reset. */
+    private boolean hasBeenBlockedForLong() {
+        return replies.getWriteCount() == blockedWriteCount
+                && !replies.isWriting()
+                && !(monitor.wasPaused() && hasMemory())
+                && channel.eventLoop().ticker().nanoTime() - blockedSinceNs
+                        >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_PAUSE_MS);
     }
 
     /** The socket of a slow reader sends steadily, but accepts output only in large steps. */
@@ -164,17 +209,19 @@ final class ReadAhead {
 
     /** The client's kernel sends the rest of a backlog one round trip after each read has opened the window. */
     private void scheduleDrainCheck(DrainStart start) {
+        long previousReadBytes = readBytes;
+        long stallCount = monitor.getStallCount();
+        runAfterRoundTrips(() -> checkDrain(start, previousReadBytes, stallCount));
+    }
+
+    /** Runs {@code task} after a poll that shows how the client's kernel has reacted to all that the router has done so far. */
+    private void runAfterRoundTrips(Runnable task) {
         EpollTcpInfo info = readTcpInfo();
         long roundTripUs = info == null ? 0 : info.rtt();
         long intervalUs =
                 TimeUnit.MILLISECONDS.toMicros(MIN_DRAIN_INTERVAL_MS) + DRAIN_INTERVAL_ROUND_TRIPS * roundTripUs;
-        long previousReadBytes = readBytes;
-        long stallCount = monitor.getStallCount();
-        var unused = channel.eventLoop()
-                .schedule(
-                        () -> monitor.runAfterNextPoll(() -> checkDrain(start, previousReadBytes, stallCount)),
-                        intervalUs,
-                        TimeUnit.MICROSECONDS);
+        var unused =
+                channel.eventLoop().schedule(() -> monitor.runAfterNextPoll(task), intervalUs, TimeUnit.MICROSECONDS);
     }
 
     private void checkDrain(DrainStart start, long previousReadBytes, long previousStallCount) {

@@ -86,13 +86,22 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             if (mayHaveClosed) {
                 abortConnection();
             }
-            window.endSuspension(!mayHaveClosed);
+            window.endSuspension(!mayHaveClosed && !readAhead.isSuspected());
             turnTrigger.run();
         }
 
         @Override
         public void onReadAheadStarted() {
             turnTrigger.run();
+        }
+
+        @Override
+        public void onSuspicionChanged() {
+            if (readAhead.isSuspected()) {
+                window.abandonWrites(prepareAbandonment());
+            } else if (!readAhead.isDraining()) {
+                window.endSuspension(true);
+            }
         }
 
         @Override
@@ -298,6 +307,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                     || (!readDelayed && ((needsInput && unpolledBytes < MAX_READ_BYTES) || !input.isReadable())));
         }
         replies.writeReadyReplies();
+        readAhead.finishTurn();
         boolean isInsideCommand = needsInput && (input.isReadable() || !parser.isBetweenCommands());
         memory.bytes.setClientWait(
                 replies.isWriting() ? ClientWait.OUTPUT : isInsideCommand ? ClientWait.INPUT : ClientWait.NONE);

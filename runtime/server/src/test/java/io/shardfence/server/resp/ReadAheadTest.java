@@ -115,6 +115,22 @@ class ReadAheadTest {
     }
 
     @Test
+    void connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+        for (int round = 0; round < 2; round++) {
+            connection.sendBytes(PIPELINE.repeat(7));
+
+            runLoop(LoopMonitor.MIN_PAUSE_MS - 2 * LoopMonitor.MIN_STALL_MS);
+            assertThat(connection.keyspace.abandonmentCount).isEqualTo(round);
+            runLoop(4 * LoopMonitor.MIN_STALL_MS);
+            assertThat(connection.keyspace.abandonmentCount).isEqualTo(round + 1);
+
+            assertThat(connection.readReplies()).isEqualTo("+OK\r\n".repeat(7 * COMMAND_COUNT));
+            runLoop(2 * LoopMonitor.MIN_STALL_MS);
+        }
+    }
+
+    @Test
     void clientThatReadsNothingMaySendBeyondItsRepliesAndIsThenDisconnected() {
         connection.blockOutput();
         String commands = encodeCommand("ECHO", "v".repeat(10_000)).repeat(100);

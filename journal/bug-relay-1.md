@@ -1,0 +1,13 @@
+# relay-1: a pipeline that waited for memory hid its close
+
+**Found by** a model testing the fix of [wire-2](bug-wire-2.md). While 160 large `SET`s for a shard without a quorum filled a router's memory, a client pipelined 6 MB for a healthy shard, timed out after 2 s, closed, and wrote the
+keys through another router. In three of six rounds, up to 13 of those 20 writes were undone.
+
+**Cause.** Without memory the router does not read ahead. That fix assumed that a reply follows within 1.8 s, and draws a reset. But a command that waits for memory has no deadline.
+
+**Fix.** After 1.5 s in which a connection could neither read nor reply, its writes run as [abandoned](abandoned-writes.md). Those that nothing has overtaken succeed. Once a reply has drawn no reset for three round trips and 10 ms, they are those of a waiting client again.
+Closing the connection, or failing its oldest write, would have ended clients that only wait their turn for memory.
+
+**Cost.** A client that has waited that long gets `UNAVAILABLE` for its first writes if another client wrote their keys, or their shard changed its leader or chunks, after the 1.5 s. With more than 16 servers, so it does for a server that the router has not heard from since such an event.
+
+**Test.** `ReadAheadTest.connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset`.
