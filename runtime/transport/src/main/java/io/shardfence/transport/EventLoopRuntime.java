@@ -65,6 +65,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
                     tls,
                     sockets,
                     carriesTables);
+            var unused = group.terminationFuture().addListener(terminated -> created.releaseFrames());
             created.getAddressBook().setConfiguredNodes(fileNodes);
             return created;
         };

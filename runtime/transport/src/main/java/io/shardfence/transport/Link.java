@@ -113,6 +113,12 @@ final class Link {
         }
     }
 
+    /** Frees the frames that no connection has taken. It updates no counter. */
+    void releaseFrames() {
+        pendingFrames.forEach(ByteBuf::release);
+        pendingFrames.clear();
+    }
+
     private void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;
@@ -196,8 +202,7 @@ final class Link {
         failureCount = Math.min(failureCount + 1, Integer.SIZE);
         nextAttemptMs =
                 network.getScheduler().getNowMs() + ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs + 1);
-        pendingFrames.forEach(ByteBuf::release);
-        pendingFrames.clear();
+        releaseFrames();
         byteCounter.accept(-pendingBytes);
         replyBytes -= pendingReplyBytes;
         pendingReplyBytes = 0;

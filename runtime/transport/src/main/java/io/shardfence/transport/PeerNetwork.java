@@ -132,6 +132,12 @@ final class PeerNetwork implements Network {
         }
     }
 
+    /** Only after the event loop has ended, when no link will send or fail any more. */
+    void releaseFrames() {
+        nodeLinks.values().forEach(links -> links.values().forEach(Link::releaseFrames));
+        clientLinks.values().forEach(Link::releaseFrames);
+    }
+
     void addEndpoint(Endpoint endpoint) {
         endpoints.add(endpoint);
     }
