@@ -5,9 +5,12 @@ keys through another router. In three of six rounds, up to 13 of those 20 writes
 
 **Cause.** Without memory the router does not read ahead. That fix assumed that a reply follows within 1.8 s, and draws a reset. But a command that waits for memory has no deadline.
 
-**Fix.** After 1.5 s in which a connection could neither read nor reply, its writes run as [abandoned](abandoned-writes.md). Those that nothing has overtaken succeed. Once a reply has drawn no reset for three round trips and 10 ms, they are those of a waiting client again.
+**Fix.** Once a connection that cannot read has sent no reply for 1.5 s, its writes run as [abandoned](abandoned-writes.md). Those that nothing has overtaken succeed. Once a reply has drawn no reset for three round trips and 10 ms, they are those of a waiting client again.
 Closing the connection, or failing its oldest write, would have ended clients that only wait their turn for memory.
+
+**Wrong guess.** The first version counted from the moment when reading stopped, and still lost one write in 2 of 14 rounds. A trace showed a cold router that stalled and read for 0.8 s before that, so the 1.5 s ended after the
+client's close. They now count from the earliest time at which the first unanswered input can have arrived.
 
 **Cost.** A client that has waited that long gets `UNAVAILABLE` for its first writes if another client wrote their keys, or their shard changed its leader or chunks, after the 1.5 s. With more than 16 servers, so it does for a server that the router has not heard from since such an event.
 
-**Test.** `ReadAheadTest.connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset`.
+**Test.** `ReadAheadTest.connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset`, and the two tests of what counts toward the client's timeout.

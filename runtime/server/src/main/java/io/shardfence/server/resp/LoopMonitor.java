@@ -21,6 +21,7 @@ final class LoopMonitor {
     private List<Runnable> pollWaiters = new ArrayList<>();
     private long tickCount;
     private long lastTickNs;
+    private long previousTickNs;
     private long recoveredTickCount;
     private long stallCount;
     private long lastStallTickCount = -RECOVERY_TICK_COUNT;
@@ -28,6 +29,7 @@ final class LoopMonitor {
     LoopMonitor(EventExecutor executor) {
         this.executor = executor;
         lastTickNs = executor.ticker().nanoTime();
+        previousTickNs = lastTickNs;
         var unused = executor.scheduleWithFixedDelay(
                 this::runTick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -41,6 +43,11 @@ final class LoopMonitor {
     boolean wasPaused() {
         return tickCount < recoveredTickCount
                 || executor.ticker().nanoTime() - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS);
+    }
+
+    /** Returns a time before the previous poll, after which any input arrived that the present poll is the first to show. */
+    long getEarliestArrivalNs() {
+        return previousTickNs;
     }
 
     /** Includes a stall that has just ended. Every pause is a stall too. */
@@ -82,6 +89,7 @@ final class LoopMonitor {
         if (nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS)) {
             recoveredTickCount = tickCount + RECOVERY_TICK_COUNT;
         }
+        previousTickNs = lastTickNs;
         lastTickNs = nowNs;
     }
 }

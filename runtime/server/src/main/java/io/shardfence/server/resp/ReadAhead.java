@@ -43,7 +43,7 @@ final class ReadAhead {
     /** Counted in checks, so that a pause of this process counts against no client. */
     private long deadlockedMs;
 
-    /** The write count of the replies when reading first stopped after them, or -1, and the time of that. */
+    /** The write count of the replies when the client began to wait for the next, or -1, and the time of that. */
     private long blockedWriteCount = -1;
 
     private long blockedSinceNs;
@@ -115,6 +115,7 @@ final class ReadAhead {
     /** {@code isBacklog} is true if the present poll has read MIN_BACKLOG_BYTES, or leaves input in the socket. */
     void recordInput(int byteCount, boolean isBacklog) {
         readBytes += byteCount;
+        startClientWait();
         long stallCount = monitor.getStallCount();
         if (stallCount == checkedStallCount) {
             return;
@@ -131,10 +132,7 @@ final class ReadAhead {
         if (!blockedCheckScheduled && !closed) {
             blockedCheckScheduled = true;
             long writeCount = replies.getWriteCount();
-            if (!suspected && (writeCount != blockedWriteCount || replies.isWriting())) {
-                blockedWriteCount = writeCount;
-                blockedSinceNs = channel.eventLoop().ticker().nanoTime();
-            }
+            startClientWait();
             var unused = channel.eventLoop()
                     .schedule(() -> checkBlockedInput(writeCount), LoopMonitor.MIN_STALL_MS, TimeUnit.MILLISECONDS);
         }
@@ -144,6 +142,14 @@ final class ReadAhead {
     void close() {
         closed = true;
         draining = false;
+    }
+
+    /** The client's timeout runs from its first input after a reply, even while the router still reads. */
+    private void startClientWait() {
+        if (!suspected && (replies.getWriteCount() != blockedWriteCount || replies.isWriting())) {
+            blockedWriteCount = replies.getWriteCount();
+            blockedSinceNs = monitor.getEarliestArrivalNs();
+        }
     }
 
     private void checkBlockedInput(long previousWriteCount) {
@@ -239,6 +245,7 @@ final class ReadAhead {
             return;
         }
         draining = false;
+        suspected |= !isOpen && hasBeenBlockedForLong();
         boolean hasOutput = replies.isWriting() || replies.getWriteCount() != start.writeCount();
         listener.onDrainEnded(!isOpen && !hasOutput && monitor.wasPaused());
     }

@@ -131,6 +131,31 @@ class ReadAheadTest {
     }
 
     @Test
+    void stallBeforeTheFirstReadCountsTowardTheClientsTimeout() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+        stallLoop(1_000);
+        connection.sendBytes(PIPELINE.repeat(7));
+        runLoop(200);
+        int drainCount = connection.keyspace.abandonmentCount;
+
+        runLoop(400);
+
+        assertThat(connection.keyspace.abandonmentCount).isEqualTo(drainCount + 1);
+    }
+
+    @Test
+    void timeBeforeReadingStopsCountsTowardTheClientsTimeout() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+        connection.sendBytes("SET a 1\n");
+        runLoop(1_000);
+        connection.sendBytes(PIPELINE.repeat(7));
+
+        runLoop(600);
+
+        assertThat(connection.keyspace.abandonmentCount).isOne();
+    }
+
+    @Test
     void clientThatReadsNothingMaySendBeyondItsRepliesAndIsThenDisconnected() {
         connection.blockOutput();
         String commands = encodeCommand("ECHO", "v".repeat(10_000)).repeat(100);
