@@ -270,6 +270,8 @@ final class DataOperations {
         if (node == LeaderCache.NO_NODE) {
             operation.shard = shard;
             windows.releaseSlot(operation);
+            // The route may be from a history that a restore of volumes has undone.
+            routes.onOwnerUnavailable(operation.position);
             operation.failureCause = "is not in the topology, and no coordinator has sent a newer one";
             return;
         }

@@ -63,6 +63,18 @@ class RollbackCheckTest {
         assertThat(takeNextWrite().getShard()).isOne();
     }
 
+    @Test
+    void routeToAnAbsentShardIsFetchedAgainAlthoughTheVersionsHaveCaughtUp() {
+        answerCheck(createTopology(6, REPLICAS.subList(0, 1)), 9);
+        cluster.scheduler.runFor(5_000);
+        cluster.adminRequests.clear();
+
+        cluster.writeKey("key");
+        cluster.scheduler.runFor(1);
+
+        assertThat(cluster.adminRequests).anyMatch(sent -> sent.message().hasRoutePage());
+    }
+
     private void answerCheck(Topology topology, long mapVersion) {
         cluster.adminRequests.clear();
         cluster.client.onMessage(
