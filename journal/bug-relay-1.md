@@ -11,6 +11,8 @@ Closing the connection, or failing its oldest write, would have ended clients th
 **Wrong guess.** The first version counted from the moment when reading stopped, and still lost one write in 2 of 14 rounds. A trace showed a cold router that stalled and read for 0.8 s before that, so the 1.5 s ended after the
 client's close. They now count from the earliest time at which the first unanswered input can have arrived.
 
-**Cost.** A client that has waited that long gets `UNAVAILABLE` for its first writes if another client wrote their keys, or their shard changed its leader or chunks, after the 1.5 s. With more than 16 servers, so it does for a server that the router has not heard from since such an event.
+That version then failed `ClientMemoryTest` once: a client that had only waited for memory got `UNAVAILABLE`, probably as an abandoned write. So when the router has parsed all that it has read, it first checks that the socket stays empty, which ends the suspicion too.
+
+**Cost.** A pipelining client that has waited that long gets `UNAVAILABLE` for its first writes if another client wrote their keys, or their shard changed its leader or chunks, after the 1.5 s. With more than 16 servers, so it does for a server that the router has not heard from since such an event.
 
 **Test.** `ReadAheadTest.connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset`, and the two tests of what counts toward the client's timeout.

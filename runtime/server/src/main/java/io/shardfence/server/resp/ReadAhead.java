@@ -93,6 +93,13 @@ final class ReadAhead {
         return suspected;
     }
 
+    /** All input that was read is parsed, so a drain needs no memory to show that a suspected client still waits. */
+    void onInputExhausted() {
+        if (suspected) {
+            startDrain();
+        }
+    }
+
     /** Ends a suspicion once a reply has drawn no reset. */
     void finishTurn() {
         if (suspected && !resetCheckScheduled && replies.getWriteCount() != blockedWriteCount) {
@@ -217,7 +224,8 @@ final class ReadAhead {
     private void scheduleDrainCheck(DrainStart start) {
         long previousReadBytes = readBytes;
         long stallCount = monitor.getStallCount();
-        runAfterRoundTrips(() -> checkDrain(start, previousReadBytes, stallCount));
+        boolean wasReading = channel.config().isAutoRead();
+        runAfterRoundTrips(() -> checkDrain(start, previousReadBytes, stallCount, wasReading));
     }
 
     /** Runs {@code task} after a poll that shows how the client's kernel has reacted to all that the router has done so far. */
@@ -230,13 +238,14 @@ final class ReadAhead {
                 channel.eventLoop().schedule(() -> monitor.runAfterNextPoll(task), intervalUs, TimeUnit.MICROSECONDS);
     }
 
-    private void checkDrain(DrainStart start, long previousReadBytes, long previousStallCount) {
+    private void checkDrain(DrainStart start, long previousReadBytes, long previousStallCount, boolean wasReading) {
         if (!draining) {
             return;
         }
-        boolean isReading = hasMemory() && channel.config().isAutoRead();
+        boolean isReading = channel.config().isAutoRead();
         // A further stall may have kept the window closed during the whole interval.
-        boolean isEmpty = isReading
+        boolean isEmpty = wasReading
+                && isReading
                 && readBytes - previousReadBytes < MIN_BACKLOG_BYTES
                 && monitor.getStallCount() == previousStallCount;
         boolean isOpen = isEmpty || readBytes - start.readBytes() >= MAX_BACKLOG_BYTES;
@@ -245,6 +254,11 @@ final class ReadAhead {
             return;
         }
         draining = false;
+        if (suspected && isEmpty) {
+            // A close is now either visible, or behind input that is yet to come.
+            suspected = false;
+            blockedWriteCount = -1;
+        }
         suspected |= !isOpen && hasBeenBlockedForLong();
         boolean hasOutput = replies.isWriting() || replies.getWriteCount() != start.writeCount();
         listener.onDrainEnded(!isOpen && !hasOutput && monitor.wasPaused());

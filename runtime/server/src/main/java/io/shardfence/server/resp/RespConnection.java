@@ -346,6 +346,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 request = new Request.Malformed("the input ended inside a command");
             }
             memory.bytes.recordProgress(ClientWait.INPUT);
+            if (!input.isReadable()) {
+                readAhead.onInputExhausted();
+            }
             Execution execution = createExecution(request);
             startingCommand = new StartingCommand(
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.shardfence.transport.MemoryBudget;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,7 +119,8 @@ class ReadAheadTest {
     void connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset() {
         connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
         for (int round = 0; round < 2; round++) {
-            connection.sendBytes(PIPELINE.repeat(7));
+            // The incomplete line keeps the input from being exhausted, which would end the suspicion too.
+            connection.sendBytes(PIPELINE.repeat(7) + " ");
 
             runLoop(LoopMonitor.MIN_PAUSE_MS - 2 * LoopMonitor.MIN_STALL_MS);
             assertThat(connection.keyspace.abandonmentCount).isEqualTo(round);
@@ -127,6 +129,7 @@ class ReadAheadTest {
 
             assertThat(connection.readReplies()).isEqualTo("+OK\r\n".repeat(7 * COMMAND_COUNT));
             runLoop(2 * LoopMonitor.MIN_STALL_MS);
+            assertThat(connection.exchangeBytes("PING\n")).isEqualTo("+PONG\r\n");
         }
     }
 
@@ -153,6 +156,21 @@ class ReadAheadTest {
         runLoop(600);
 
         assertThat(connection.keyspace.abandonmentCount).isOne();
+    }
+
+    @Test
+    void singleWriteThatWaitedForMemoryStartsOnceItsSocketStaysEmpty() {
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        assertThat(other.reserveBytes(connection.budget.getLimitBytes())).isTrue();
+        connection.sendBytes(encodeCommand("SET", "a", "v".repeat(50_000)));
+        runLoop(2_000);
+
+        other.addBytes(-connection.budget.getLimitBytes());
+        runLoop(1);
+        assertThat(connection.keyspace.getPendingCount()).isZero();
+        runLoop(4 * ReadAhead.MIN_DRAIN_INTERVAL_MS);
+
+        assertThat(connection.readReplies()).isEqualTo("+OK\r\n");
     }
 
     @Test
