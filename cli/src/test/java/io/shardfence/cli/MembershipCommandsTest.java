@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
+import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.support.ClusterFileLock;
 import io.shardfence.config.ClusterFile;
@@ -56,6 +57,38 @@ class MembershipCommandsTest {
         cluster.killNode("coordinator-1");
         LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
         assertThat(cluster.getLocalCluster().getNode("coordinator-1").process()).isNull();
+    }
+
+    @Test
+    void addressOfANodeCanBeTakenOnlyWhileItIsDown() {
+        cluster.runJson(0, "stop");
+        ClusterFile file = cluster.getLocalCluster().getClusterFile();
+        NodeEntry server = file.getNode("server-1");
+        for (NodeEntry old : List.of(server, file.getNode("coordinator-1"))) {
+            waitUntilListed(old.name(), "up");
+            assertThat(runAtAddress(old, "node", "replace", old.name(), "new")
+                            .expectExitCode(2)
+                            .err())
+                    .contains(old.name() + ", which is up");
+            runAtAddress(old, "node", "replace", old.name(), "new", "--dry-run").expectExitCode(2);
+        }
+        assertThat(cluster.getLocalCluster().getClusterFile()).isEqualTo(file);
+        cluster.runJson(0, "node", "replace", "server-1", "server-4", "--id", "replace");
+        runAtAddress(server, "node", "add", "new").expectExitCode(2);
+        assertThat(listNodes()).doesNotContain("new");
+        cluster.runJson(0, "abort", "replace");
+
+        cluster.killNode("server-1");
+        waitUntilListed("server-1", "down");
+        String[] replacement = {"node", "replace", "server-1", "new", "--id", "dead"};
+        runAtAddress(server, replacement).expectExitCode(0);
+        cluster.getLocalCluster().startNode("new");
+        runAtAddress(server, replacement).expectExitCode(0);
+        cluster.runJson(0, "start");
+
+        waitUntilRemoved("server-1");
+        assertThat(cluster.getLocalCluster().getClusterFile().getNode("new").getPorts())
+                .isEqualTo(server.getPorts());
     }
 
     @Test
@@ -256,6 +289,21 @@ class MembershipCommandsTest {
 
             assertThat(reply.get("replayed").asBoolean()).isFalse();
         }
+    }
+
+    private CliResult runAtAddress(NodeEntry node, String... command) {
+        List<String> arguments = new ArrayList<>(List.of(command));
+        arguments.add("--peer-port=" + node.peerPort());
+        arguments.add("--http-port=" + node.httpPort());
+        arguments.add("--resp-port=" + node.respPort());
+        return cluster.runCli(arguments.toArray(String[]::new));
+    }
+
+    private void waitUntilListed(String name, String state) {
+        Pattern row = Pattern.compile(name + " +\\w+ +" + state);
+        TestCluster.waitUntil(
+                name + " is " + state,
+                () -> row.matcher(cluster.runCli("node", "list").out()).find());
     }
 
     private void waitUntilRemoved(String name) {

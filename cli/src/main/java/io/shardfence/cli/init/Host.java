@@ -81,9 +81,12 @@ record Host(String name, String zone) {
 
     /** No list of titles is complete, so a first line that is unlike all the others is suspect too. */
     private static boolean mayBeHeader(Host first, List<Host> others) {
+        boolean hasZoneTitle = TITLE_WORDS.matcher(first.zone()).matches();
         return TITLE_WORDS.matcher(first.name()).matches()
+                || (hasZoneTitle
+                        && others.stream().noneMatch(other -> other.zone().equals(first.zone())))
                 || (!first.hasDigitOrDot()
-                        && (TITLE_WORDS.matcher(first.zone()).matches()
+                        && (hasZoneTitle
                                 || (!others.isEmpty() && others.stream().allMatch(Host::hasDigitOrDot))));
     }
 

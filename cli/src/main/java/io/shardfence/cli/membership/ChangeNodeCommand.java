@@ -39,10 +39,7 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         List<String> removedNames = findRemovedNodes(admin, file);
         NodeEntry added = createAddedNode(dropPredecessor(file, removedNames), recorded);
         if (added != null && recorded == null) {
-            // Refuses an entry that the file could not hold, such as a port clash, before anything is recorded.
-            ClusterFileEdits.requireOwnDirectory(
-                    ClusterFileEdits.applyChange(ClusterFileEdits.dropNodes(file, removedNames), added, removedName),
-                    added);
+            validateAddedNode(admin, ClusterFileEdits.dropNodes(file, removedNames), added, removedName);
         }
         Command.Builder command = Command.newBuilder().setChangeNode(createChange(added, removedName));
         CommandReply reply = submitCommand(admin, "node", command);
@@ -66,6 +63,21 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         updateClusterFile(reply, member, isKept ? "" : removedName, removedNames);
         return reportReply(
                 reply, () -> describeChange(member, removedName) + describeJob(file, removedName, reply.getId()));
+    }
+
+    /** Refuses an entry that {@code file} could not hold, or only by dropping a running node, which then could not restart. */
+    static void validateAddedNode(AdminClient admin, ClusterFile file, NodeEntry added, String removedName) {
+        ClusterFile changedFile = ClusterFileEdits.applyChange(file, added, removedName);
+        for (NodeEntry node : file.nodes()) {
+            if (ClusterFileEdits.findNode(changedFile, node.name()) == null
+                    && node.isMemberOf(admin.getShards().getNodesList().stream()
+                            .filter(NodeSummary::getAlive)
+                            .toList())) {
+                throw new IllegalArgumentException(added.name() + " cannot take the address of " + node.name()
+                        + ", which is up; give " + added.name() + " another host or other ports");
+            }
+        }
+        ClusterFileEdits.requireOwnDirectory(changedFile, added);
     }
 
     void applyOptions(io.shardfence.protocol.wire.ChangeNodeCommand.Builder change) {}

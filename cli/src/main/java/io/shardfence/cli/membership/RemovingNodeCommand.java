@@ -8,12 +8,13 @@ import io.shardfence.cli.support.LatencyBudgetOption;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Table;
 import io.shardfence.cli.support.Text;
-import io.shardfence.config.ClusterFile;
+import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.NodePlanReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ServerPlan;
 import java.io.IOException;
+import java.util.List;
 import java.util.StringJoiner;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,8 +54,12 @@ abstract class RemovingNodeCommand extends ChangeNodeCommand {
             throw new IllegalArgumentException("the name of the node that leaves must not be empty");
         }
         if (dryRun) {
-            ClusterFile file = dropPredecessor(getClusterFile(), findRemovedNodes(admin, getClusterFile()));
-            NodePlanReply plan = admin.getNodePlan(createChange(createAddedNode(file, null), name));
+            List<String> removedNames = findRemovedNodes(admin, getClusterFile());
+            NodeEntry added = createAddedNode(dropPredecessor(getClusterFile(), removedNames), null);
+            if (added != null) {
+                validateAddedNode(admin, ClusterFileEdits.dropNodes(getClusterFile(), removedNames), added, name);
+            }
+            NodePlanReply plan = admin.getNodePlan(createChange(added, name));
             printResult(plan, () -> describePlan(plan));
             return ExitCodes.OK;
         }

@@ -80,6 +80,9 @@ class InitCommandTest {
         "PrivateIpAddress AvailabilityZone|a x|b y|c z, may be a header",
         "Server list|a x|b y|c z, may be a header",
         "Rechner Standort|db1 x|db2 y|db3 z, may be a header",
+        "k8s-node zone|db1 x|db2 y|db3 z, may be a header",
+        "node.name zone|db1 x|db2 y|db3 z, may be a header",
+        "ec2 az|a x|b y|c z, may be a header",
         "rack host|x a|y b|z c, the columns must be HOST and then ZONE",
         "db1.x|db1.x.|db2.x, differ only in case or a final dot",
         "DB1|db1|db2, hosts 'DB1' and 'db1' differ only in case",
@@ -89,6 +92,13 @@ class InitCommandTest {
         Path hostsFile = Files.writeString(directory.resolve("hosts"), lines.replace('|', '\n'));
 
         assertThatThrownBy(() -> runInit("--hosts-file", hostsFile.toString())).hasMessageContaining(expected);
+    }
+
+    @Test
+    void firstZoneThatAnotherHostSharesIsNoTitle() throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts"), "db1 dc\ndb2 dc\ndb3 cloud\n");
+
+        assertThat(Host.readFile(hostsFile)).extracting(Host::name).containsExactly("db1", "db2", "db3");
     }
 
     @Test

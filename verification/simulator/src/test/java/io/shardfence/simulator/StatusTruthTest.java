@@ -64,7 +64,9 @@ class StatusTruthTest {
         cluster.getScheduler().runFor(SETTLING_MS);
 
         assertThat(checkRestart(leader).getOk()).isFalse();
-        assertThat(checkRestart(follower).getOk()).isTrue();
+        // Neither follower could recover, which takes an answer from both other voters.
+        assertThat(checkRestart(follower).getOk()).isFalse();
+        assertThat(checkRestart(follower % 3 + 1).getOk()).isFalse();
         assertThat(checkHealth().getOk()).isFalse();
         assertThat(simulation.readStatus().getProblemsList())
                 .extracting(GroupProblem::getReason)

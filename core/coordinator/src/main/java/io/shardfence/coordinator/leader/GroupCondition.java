@@ -79,7 +79,7 @@ record GroupCondition(
         return isAvailable()
                 && (!union.contains(node)
                         || Stream.of(voters, promoted, union, targetVoters)
-                                .allMatch(nodes -> hasQuorumWithout(node, nodes)));
+                                .allMatch(nodes -> hasQuorumWithout(node, nodes) && canRecover(node, nodes)));
     }
 
     GroupProblem describeProblem(IntFunction<String> nodeNames) {
@@ -105,19 +105,34 @@ record GroupCondition(
                 .build();
     }
 
-    /** A node that is not yet a voter counts, because it is promoted only once it is usable. */
     private boolean hasQuorumWithout(int node, List<Integer> futureVoters) {
-        List<Integer> usable = futureVoters.stream()
+        List<Integer> usable = listOtherUsableVoters(node, futureVoters);
+        return usable.stream()
+                .anyMatch(
+                        candidate -> countLinkedVoters(candidate, usable) >= Groups.getQuorumSize(futureVoters.size()));
+    }
+
+    /** The links of an unusable {@code node} are not judged, because all voters suspect a node that is down. */
+    private boolean canRecover(int node, List<Integer> futureVoters) {
+        return members.stream().noneMatch(member -> member.getNode() == node && isUsable(member))
+                || countLinkedVoters(node, listOtherUsableVoters(node, futureVoters))
+                        >= Groups.getQuorumSize(futureVoters.size());
+    }
+
+    /** A node that is not yet a voter counts, because it is promoted only once it is usable. */
+    private List<Integer> listOtherUsableVoters(int node, List<Integer> futureVoters) {
+        return futureVoters.stream()
                 .filter(voter -> voter != node
                         && members.stream()
                                 .noneMatch(
                                         member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
                 .toList();
-        return usable.stream()
-                .anyMatch(candidate -> usable.stream()
-                                .filter(voter -> hearsVoter(candidate, voter) && hearsVoter(voter, candidate))
-                                .count()
-                        >= Groups.getQuorumSize(futureVoters.size()));
+    }
+
+    private long countLinkedVoters(int node, List<Integer> voters) {
+        return voters.stream()
+                .filter(voter -> hearsVoter(node, voter) && hearsVoter(voter, node))
+                .count();
     }
 
     private boolean hearsVoter(int node, int voter) {
