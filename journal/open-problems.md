@@ -20,7 +20,7 @@ An independent review of the changed tests left these to restore:
 | Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | Inserts can still [outrun a scan](bug-outrun-scan.md) that only `--server-rate` or the pacer limits, or whose leader keeps changing. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Repair | A server that hears the coordinators but no other server does not count as stalled. An idle hung disk shows only at its next write. |
+| Repair | An idle hung disk shows only at its next write. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Repair | By reading: four optional moves that wait for a dead server in maintenance delay a repair onto their target. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -13,6 +14,7 @@ import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -64,13 +66,39 @@ class StalledServerTest {
         assertThat(hasReplica(stalled)).isTrue();
     }
 
-    private SimulatedNode beginFault(Fault fault, long repairTimeoutMs) {
+    @Test
+    void serverThatReachesOnlyTheCoordinatorsIsRepaired() {
+        long repairTimeoutMs = 30_000;
+        SimulatedNode server = startCluster(repairTimeoutMs);
+        for (SimulatedNode peer : cluster.getMembers()) {
+            if (!peer.isCoordinator() && peer != server) {
+                cluster.getNetwork()
+                        .addFilter((sender, receiver, lane, message) ->
+                                !(sender == server.getId() && receiver == peer.getId())
+                                        && !(sender == peer.getId() && receiver == server.getId()));
+            }
+        }
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        simulation.getScheduler().runFor(repairTimeoutMs / 2);
+        assertThat(simulation.readStatus().getProblemsList()).isNotEmpty();
+
+        simulation.getScheduler().runFor(10 * repairTimeoutMs);
+
+        KnownBugs.expectFailure(
+                "partition-1", () -> assertThat(hasReplica(server)).isFalse());
+    }
+
+    /** Returns a server that has a replica. */
+    private SimulatedNode startCluster(long repairTimeoutMs) {
         simulation.startCluster();
         simulation.requireOutcome(
                 Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(repairTimeoutMs)),
                 OUTCOME_STATUS_OK);
-        SimulatedNode server =
-                cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
+        return cluster.getNode(cluster.getTopology().getShards(0).getReplicas(0));
+    }
+
+    private SimulatedNode beginFault(Fault fault, long repairTimeoutMs) {
+        SimulatedNode server = startCluster(repairTimeoutMs);
         if (fault == Fault.DISK_HANG) {
             NodeFaults.stallDisk(server, FAULT_DURATION_MS);
         } else {
