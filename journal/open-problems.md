@@ -7,11 +7,17 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 
 | Id | Fault |
 |---|---|
-| tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them, as were the scripts of the two rows above. A second tester of those commands may have found some again. |
+| tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
 | Copies | By reading: stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
-
-An independent review of the changed tests left these to restore:
-
+| core-3 | The old disk of a coordinator that was the only voter still gives a false OK if every server that it hears is [outdated too](bug-core-3.md). |
+| wire-2 | A close behind a backlog is found by the router's clock, within [stated bounds](../docs/guarantees.md#closes-behind-a-backlog). By reading, a distant client's shows a round trip late. |
+| Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. [No fix](bug-audit-10.md) was found that keeps promise 8. |
+| operator-10 | A founder that dies within milliseconds of its group's formation still leaves it [waiting](bug-operator-10.md). |
+| quorum-3 | A used shutdown token still keeps a dead server from being revoked if the only survivor that saw its restart restarts first. |
+| audit-2 | `can-restart` misses a link between followers for about a second after it is cut. |
+| Volumes | A volume from a replica's rebuild can leave its restored group waiting for `recover --trust-disks`. |
+| Copies | Under `--server-rate 400kB/s`, with a server killed every 10 s, a reshard copied nothing in 150 s. Seen once. |
+| Hot rows | Beside a reshard, 128 of 1,293 slowed rewrites of 40 rows of 200 kB ended `UNKNOWN`. |
 
 ## Faults
 
