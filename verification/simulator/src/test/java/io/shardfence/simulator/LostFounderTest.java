@@ -3,6 +3,8 @@ package io.shardfence.simulator;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -33,8 +35,7 @@ class LostFounderTest {
         simulation.startCluster();
         cluster.getNetwork()
                 .addFilter((sender, receiver, lane, message) -> message.getRaft().getMessagesList().stream()
-                        .noneMatch(raft -> raft.getGroup() == SHARD
-                                && cluster.getMembers().stream().allMatch(SimulatedNode::isRunning)));
+                        .noneMatch(raft -> raft.getGroup() == SHARD && founder == null));
         runCommand(Command.newBuilder()
                 .setId("add")
                 .setAddShards(AddShardsCommand.newBuilder().setCount(1)));
@@ -62,6 +63,27 @@ class LostFounderTest {
         simulation.waitUntil(
                 "the founder is replaced",
                 () -> !cluster.getTopology().getShards(SHARD).getReplicasList().contains(founder.getId()));
+    }
+
+    @Test
+    void shardSurvivesAnEmptyDiskBeforeTheFounderReturns() {
+        runCommand(Command.newBuilder()
+                .setId("timeout")
+                .setUpdateSettings(Settings.newBuilder().setRepairTimeoutMs(20_000)));
+        simulation.waitUntil("the shard is active", () -> !isForming());
+        SimulatedNode peer =
+                cluster.getNode(cluster.getTopology().getShards(SHARD).getReplicas(1));
+
+        peer.replaceDisk(new FakeDisk(simulation.getScheduler()));
+        peer.start();
+        founder.reinstate();
+        simulation.getScheduler().runFor(60_000);
+
+        int servingShardCount = simulation.readStatus().getServingShardCount();
+        assertThat(servingShardCount).isGreaterThanOrEqualTo(SHARD);
+        KnownBugs.expectFailure("founder-1", () -> assertThat(servingShardCount).isEqualTo(SHARD + 1));
+        listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
+        simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == SHARD + 1);
     }
 
     @Test
