@@ -200,3 +200,21 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 | A restore gives up under load | `RetryingSenderTest` | Not run. **No test overloads a whole restore.** |
 | A clock step hides a hold's age | `ClockStepTest`, two cases | Seen |
 | Writes dropped after a half-close | `RespHalfCloseTest`, TLS and an incomplete command | Seen. The reported plain `nc -N` script still gets errors, [by choice](abandoned-writes.md). |
+
+## From release 0.5.0 to 0.6.0
+
+**Method.** Models that wrote none of the changes read the diff of every modified or deleted test, model and checker. The verdicts are reasoning from the diffs.
+
+**Result.** No liveness timeout was raised. Three checks had become weaker and were restored: a leader that contradicts a committed entry, the probes of `RandomFaultTest`, and the peak of open table files. These changes of workload or bound remain.
+
+| Change | Verdict |
+|---|---|
+| Seeds 501 to 1,000 of each thousand draw two more kinds of fault, and every eighth seed gets a [quorum rollback](quorum-rollback-fault.md) | **Another workload for those seeds.** No check is relaxed, but they no longer replay their old faults. |
+| `SimulatedNode.isRecovered` also waits for the release of kept stores | Stricter for liveness, but it delays a second wrong disk. |
+| `SnapshotTest` runs 10 ms after a group's removal | **Slightly weaker** than "at once". |
+| Four tests of torn log tails delete the sync marker | **A valid correction.** They imitate a crash by damaging a log that was synced. |
+| `MovedTablesTest` replaces the case of [misc-2](bug-misc-2.md) | **Weaker.** It bounds the open table files, and no longer requires fewer descriptors 30 s after a drain. The old case still fails. |
+| Each case of `verification/regressions` was deleted with its fix | Unit and simulator tests replace most, so CI no longer runs those triggers on real processes. |
+| `SystemdUnitTest` also starts a server | **Follows the product,** whose only coordinator now waits for witnesses. The assertions are the same. |
+| `BackupOperationLogTest` expects a removed node's 409 after 90 s | **Follows the fix,** and adds two checks. |
+| `StatusTruthTest` refuses a follower's restart, and `RespHalfCloseTest` requires the replies over TLS 1.3 | **Stricter.** Both had expected a bug. |
