@@ -11,7 +11,7 @@ A model checked each against 0.6.0. The runs were single ones, on a machine with
 | Full RESP load overloads cold one-core servers | Reproduced in small, and not fixed. Eight new servers were pinned to two cores, with 64 connections that each kept 256 `SET`s of 1 kB outstanding. In the first 10 s, 1.1% failed as `UNKNOWN` or `UNAVAILABLE`, and a pipeline took up to 5.4 s. In the next 30 s none failed, and the rate rose from 7,400 to 18,900 a second. The build before this session's fixes had 0.7%. That is a lack of CPU while the code is cold, reported as errors. RESP's order of replies cannot be changed. It says nothing about 400 servers. | Running |
 | `client.crt` allows every operator command, and one password every row | That is the access that the manual grants. A client can send only data requests, queries, operator requests and relays of the first two, and needs the node certificate to claim a node id. Roles would be a feature. | Reading |
 | All nodes share one key, and nothing revokes it | As documented, with the procedure for a new CA. That restarts all nodes, which also ends the connections that outlive a certificate. | Reading |
-| A cloned server takes over a `Link` | Reproduced, and open: [clone-1](bug-clone-1.md). | Running |
+| A cloned server takes over a `Link` | Reproduced, and fixed: [clone-1](bug-clone-1.md). | Running |
 | `SCAN` waits beside stalled readers | Reproduced and fixed. Its page of 250 kB queued for memory behind them. It now takes a page of 16 keys, within the bytes that every connection may hold. Beside 600 stalled readers three calls took 0.6, 2.2 and 4.9 s before, and 0.06 s at most after. `RespConnectionTest.scanDoesNotWaitForMemoryThatOtherConnectionsHold` | Running |
 | `ClientInput` miscounts retained buffers | Already fixed with [clients-9](bug-clients-9.md). | Reading |
 | Inline commands ignore the limits before `AUTH` | Already fixed with [clients-1](bug-clients-1.md). | Its test |

@@ -26,6 +26,7 @@ bool revokesVoter;      /* once: two of three voters revoke the incarnation of t
 bool shutsDownCleanly;  /* once: node 0 writes a shutdown token, and that disk is copied */
 bool hasRevokedVoter;   /* node 2 was revoked */
 bool cancelsToken;      /* the other two get a proof that holds once that token is cancelled */
+bool runsCopy;          /* the first process of node 0 goes on beside the one with the old disk */
 bool hasRemovedVoter;   /* node 3 has replaced node 0, and answers carry committed positions */
 
 mtype = {
@@ -47,6 +48,7 @@ mtype = {
   token_is_reusable,
   token_is_not_cancelled,     /* a proof is used while its voter can still resume */
   token_ignores_later_start,  /* a token resumes an incarnation that a peer knows to be obsolete */
+  vote_outlives_incarnation,  /* a vote that waited for the disk names an incarnation drawn meanwhile */
   vote_names_no_incarnation   /* a vote for an earlier incarnation of the candidate counts */
 };
 mtype = { follower, candidate, leader };
@@ -95,6 +97,7 @@ Disk tokenDisk;
 bool isTokenCancelled, isTokenUsed, isTokenGranted, isTokenDiskRestored;
 Entry entries[ENTRIES];
 Replica replicas[NODES];
+Replica otherProcess;       /* of node 0; its term is 0 if there is none */
 Request oldRequest;
 byte entryCount = 1, campaignCount, proposalCount, restartCount;
 byte restartsOf[NODES];     /* bit set */
@@ -213,7 +216,9 @@ inline Vote(n, c, requestTerm, isCounted) {
   observeTerm(n, requestTerm);
   replicas[n].hasVoted = true;
   if
-  :: (isCounted) && replicas[c].role == candidate && replicas[c].term == requestTerm -> respond(n, c)
+  :: (isCounted) && replicas[c].role == candidate && replicas[c].term == requestTerm ->
+     respond(n, c);
+     replicas[c].responses[n] = replicas[c].responses[n] | (HAS_RACE(vote_outlives_incarnation) -> restartsOf[n] : 0)
   :: else
   fi
 }
@@ -289,13 +294,24 @@ inline Restart(n) {
   enterPhase(n, (HAS_RACE(old_disk_votes) -> COMPLETE : ASKING))
 }
 
+/* Node 0 has two processes, of which either may get any message. It counts as a wrong disk for ever. */
+#define SWAP(field) known = replicas[0].field; replicas[0].field = otherProcess.field; otherProcess.field = known
+inline SwitchProcess() {
+  printf("STEP SwitchProcess node=0\n");
+  SWAP(role); SWAP(term); SWAP(hasVoted); SWAP(log); SWAP(knownRestarts); SWAP(phase);
+  FOR_EACH(each, NODES) { SWAP(responses[each]) }
+  SWAP(answers); SWAP(bestAnswer); SWAP(answerHasProof); SWAP(reportedCommit); SWAP(floor)
+}
+
 /* Entry 0 stands for an empty disk too: such a replica is told the initial membership. */
 #define canRestartWithOldDisk(n, e) \
-  (canRestart(n) && (wrongDisks & ~BIT(n)) == 0 && e < entryCount && isAtLeastAsNew(replicas[n].log, e))
+  (canRestart(n) && (wrongDisks & ~BIT(n)) == 0 && (n == 0 || otherProcess.term == 0) \
+   && e < entryCount && isAtLeastAsNew(replicas[n].log, e))
 inline RestartWithOldDisk(n, e) {
   printf("STEP RestoreOldDisk node=%d last_entry=%d\n", n, e);
   if
-  :: replicas[n].role == candidate ->
+  :: runsCopy && n == 0 && otherProcess.term == 0 -> SwitchProcess()
+  :: !runsCopy && replicas[n].role == candidate ->
      oldRequest.origin = n;
      oldRequest.term = replicas[n].term;
      oldRequest.log = replicas[n].log
@@ -334,6 +350,7 @@ inline reportCommit(responder, n) {
   (peer != n && !CONTAINS(replicas[n].answers, peer) \
    && (replicas[peer].phase != RESUMING || isTokenGranted) \
    && (!knowsLaterIncarnation(peer, n) || HAS_RACE(token_ignores_later_start)) \
+   && !(runsCopy && knowsLaterIncarnation(n, peer)) \
    && (!hasEnoughAnswers(n) || (replicas[n].phase == CATCHING_UP && lowersFloor)))
 inline Answer(responder, n, reportedLog) {
   printf("STEP Answer node=%d to=%d term=%d last_entry=%d\n", responder, n, replicas[responder].term, reportedLog);
@@ -493,6 +510,7 @@ proctype Node(byte n) {
          Vote(n, oldRequest.origin, oldRequest.term, HAS_RACE(vote_names_no_incarnation)))
   :: ACTION(canRestart(n) && maxRestarts > 1, Restart(n))
   :: ACTION(canAcceptFloor(n), AcceptFloor(n))
+  :: ACTION(n == 0 && otherProcess.term != 0, SwitchProcess())
   :: ACTION(canShutDown(n), RestartCleanly(n))
   :: ACTION(canRestoreTokenDisk(n), RestoreTokenDisk(n))
   :: ACTION(canRedeemToken(n), RedeemToken(n))

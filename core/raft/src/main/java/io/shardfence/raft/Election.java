@@ -107,7 +107,14 @@ final class Election {
         } else if (term == group.getTerm()
                 && (group.state.votedFor == HardState.NO_VOTE || group.state.votedFor == peer)
                 && mayVoteFor(position, request)) {
-            saveVote(peer, () -> sendReply(peer, request, term == group.getTerm()));
+            // A reply that named a later incarnation would count beside the vote of a second process of this node.
+            long incarnation = group.getIncarnation(host.nodeId);
+            saveVote(
+                    peer,
+                    () -> sendReply(
+                            peer,
+                            request,
+                            term == group.getTerm() && incarnation == group.getIncarnation(host.nodeId)));
         } else {
             sendReply(peer, request, false);
         }

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
+import io.shardfence.protocol.wire.RaftSignal;
 import io.shardfence.protocol.wire.RaftVoteReply;
 import io.shardfence.protocol.wire.RaftVoteRequest;
 import io.shardfence.protocol.wire.WaitingReplica;
@@ -57,6 +58,37 @@ class RecoveryTest {
         cluster.restartNode(1);
         cluster.commitCommands(1);
         cluster.waitForConvergence(GROUP);
+    }
+
+    /** The later incarnation is that of a second process of node 2, which may have voted for another candidate. */
+    @Test
+    void voteIsNotGrantedIfItsIncarnationEndsBeforeItIsDurable() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        RaftGroup voter = cluster.getReplica(2);
+        List<RaftMessage> replies = cluster.recordMessages(
+                (sender, receiver, message) -> message.getVoteReply().getBallotId() == 7);
+        Incarnations incarnations = new Incarnations(voter.state.incarnations.toMessage());
+        incarnations.createIncarnation(2, 1);
+
+        cluster.deliverMessage(
+                3,
+                2,
+                voter.createMessage()
+                        .setTerm(voter.getTerm() + 1)
+                        .setVoteRequest(RaftVoteRequest.newBuilder()
+                                .setBallotId(7)
+                                .setLastIndex(voter.getLastLogIndex())
+                                .setLastTerm(voter.getLastLogLeadershipId())));
+        assertThat(voter.state.votedFor).isEqualTo(3);
+        cluster.deliverMessage(
+                1,
+                2,
+                voter.createMessage()
+                        .setIncarnations(incarnations.toMessage())
+                        .setSignal(RaftSignal.RAFT_SIGNAL_STALE_INCARNATION));
+
+        cluster.waitUntil(() -> !replies.isEmpty());
+        assertThat(replies).noneMatch(reply -> reply.getVoteReply().getGranted());
     }
 
     @Test

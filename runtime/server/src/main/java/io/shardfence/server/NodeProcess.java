@@ -54,6 +54,9 @@ public final class NodeProcess {
     /** A smaller group cannot recover a replica from an empty disk. */
     private static final int MIN_RECOVERABLE_GROUP_SIZE = 3;
 
+    /** A sole replica needs no peer to acknowledge a write, so its server first lets the peers say whether it is a copy. */
+    private static final long ADMISSION_TIMEOUT_MS = 3_000;
+
     private final ClusterFile file;
     private final NodeEntry node;
     private final boolean bootstrap;
@@ -148,6 +151,9 @@ public final class NodeProcess {
                 () -> startLogic(runtime, directory, logStore.join(), stateStore.join(), security));
         directory.getStartupLinks().deleteLinks();
         listening = true;
+        if (node.role() == NodeEntry.Role.SERVER && groupSizeFile.getGroupSize() == 1) {
+            runtime.awaitAdmission(ADMISSION_TIMEOUT_MS);
+        }
         runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
@@ -276,6 +282,7 @@ public final class NodeProcess {
             }
             if (failure instanceof StorageException
                     || failure instanceof DamagedKeysException
+                    || failure instanceof ConfigException
                     || failure instanceof UncheckedIOException) {
                 LOG.error("{} stops: {}", node.name(), failure.getMessage());
             } else {

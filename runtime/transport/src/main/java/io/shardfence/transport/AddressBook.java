@@ -53,6 +53,11 @@ final class AddressBook {
         return changedIds;
     }
 
+    String getNodeName(int nodeId) {
+        NodeInfo node = nodes.get(nodeId);
+        return node == null ? "node " + nodeId : node.getName();
+    }
+
     /** Calls {@code callback} on the event loop, with null if the node or its host name is unknown. */
     void resolveAddress(int nodeId, Consumer<@Nullable InetSocketAddress> callback) {
         NodeInfo node = nodes.get(nodeId);

@@ -12,6 +12,8 @@ import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: its handshake, then its incoming messages. Any error closes this connection only. */
@@ -22,19 +24,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final FrameDecoder decoder;
     private final Scheduler.Cancellable handshakeTimer;
-    private final boolean inbound;
+    private final int dialedId;
+    private final ProcessArbiter.@Nullable Probe probe;
+    private @Nullable ProcessArbiter arbiter;
     private @Nullable Link link;
     private @Nullable ClientInput clientInput;
     private boolean established;
     private boolean closed;
 
-    /** {@code link} is null for an inbound connection, whose handshake names it. */
-    Connection(PeerNetwork network, Channel channel, @Nullable Link link) {
+    /** The other side closes once it has read the reply to its hello. Closing here could discard that reply. */
+    private boolean discardsInput;
+
+    /** While the arbiter decides: the input that had arrived before reading stopped. */
+    private @Nullable List<ByteBuf> pendingInput;
+
+    /** An outbound connection to node {@code dialedId} has a {@code link} or a {@code probe}. An inbound one has id 0, and neither. */
+    Connection(
+            PeerNetwork network,
+            Channel channel,
+            int dialedId,
+            @Nullable Link link,
+            ProcessArbiter.@Nullable Probe probe) {
         this.network = network;
         this.channel = channel;
         this.decoder = new FrameDecoder(network.carriesTables() ? PieceArrays::allocate : byte[]::new);
         this.link = link;
-        this.inbound = link == null;
+        this.dialedId = dialedId;
+        this.probe = probe;
         this.handshakeTimer = network.getScheduler().schedule(HANDSHAKE_TIMEOUT_MS, this::close);
     }
 
@@ -43,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     boolean isInbound() {
-        return inbound;
+        return dialedId == 0;
     }
 
     boolean isEstablished() {
@@ -68,6 +84,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (clientInput != null) {
             clientInput.close();
         }
+        if (arbiter != null) {
+            arbiter.removeConnection(this);
+        }
+        takePendingInput().forEach(ByteBuf::release);
+        if (probe != null) {
+            probe.onResult(null);
+        }
         if (link != null) {
             link.onClosed(this);
         }
@@ -84,11 +107,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) throws IOException {
-        ByteBuf buffer = (ByteBuf) input;
+        readBuffer((ByteBuf) input);
+    }
+
+    private void readBuffer(ByteBuf buffer) throws IOException {
         try {
-            while (!closed && buffer.isReadable()) {
+            while (!closed && !discardsInput && buffer.isReadable()) {
                 if (clientInput != null) {
                     clientInput.addBuffer(buffer);
+                    return;
+                }
+                if (pendingInput != null) {
+                    pendingInput.add(buffer.retain());
+                    channel.config().setAutoRead(false);
                     return;
                 }
                 ByteString frame = decoder.readFrame(buffer, established ? Limits.MAX_MESSAGE_BYTES : Hello.MAX_BYTES);
@@ -119,18 +150,94 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void completeHandshake(Hello hello) throws IOException {
-        ClientRefusal refusal = inbound && hello.sourceId() == 0 ? network.admitClient(hello, channel) : null;
+        if (isInbound() && hello.sourceId() == 0) {
+            completeClientHandshake(hello);
+        } else if (isInbound()) {
+            completeNodeHandshake(hello);
+        } else {
+            onHelloReply(hello);
+        }
+    }
+
+    private void onHelloReply(Hello reply) throws IOException {
+        network.validateHello(reply, channel, dialedId);
+        if (probe != null) {
+            probe.onResult(reply.process());
+        } else if (reply.kind() == Hello.Kind.NORMAL) {
+            establishNodeConnection(reply);
+        } else {
+            network.getAdmission().recordRefusal();
+            if (reply.kind() == Hello.Kind.DUPLICATE) {
+                network.failAsDuplicate(dialedId);
+            }
+            throw new ProtocolException("node " + dialedId + " is still connected to another process of this node");
+        }
+    }
+
+    private void completeNodeHandshake(Hello hello) throws IOException {
+        Hello reply = network.createHello(hello.lane(), hello.sourceId());
+        try {
+            network.validateHello(hello, channel, 0);
+        } catch (ProtocolException e) {
+            // The other side can then log the mismatch too. Target 0 selects the layout that all versions share.
+            sendHello(hello.version() == Hello.VERSION ? reply : network.createHello(hello.lane(), 0));
+            throw e;
+        }
+        network.admitNode(channel);
+        if (hello.kind() == Hello.Kind.PROBE) {
+            answerNode(hello, Hello.Kind.PROBE);
+        } else {
+            pendingInput = new ArrayList<>();
+            network.getArbiter(hello.sourceId()).checkProcess(hello.process(), kind -> answerNode(hello, kind));
+        }
+    }
+
+    private void answerNode(Hello hello, Hello.Kind kind) {
+        sendHello(network.createHello(hello.lane(), hello.sourceId()).withKind(kind));
+        discardsInput = kind != Hello.Kind.NORMAL;
+        if (closed) {
+            return;
+        } else if (kind == Hello.Kind.NORMAL) {
+            establishNodeConnection(hello);
+            link = network.getInboundLink(hello);
+            link.adoptConnection(this);
+        } else if (kind == Hello.Kind.DUPLICATE) {
+            network.reportConnectionError(
+                    channel,
+                    new ProtocolException("another process answers at the address of node " + hello.sourceId()));
+        }
+        for (ByteBuf buffer : takePendingInput()) {
+            try {
+                readBuffer(buffer);
+            } catch (IOException e) {
+                channel.pipeline().fireExceptionCaught(e);
+            }
+        }
+        channel.config().setAutoRead(true);
+    }
+
+    private List<ByteBuf> takePendingInput() {
+        List<ByteBuf> buffers = pendingInput == null ? List.of() : pendingInput;
+        pendingInput = null;
+        return buffers;
+    }
+
+    private void establishNodeConnection(Hello hello) {
+        established = true;
+        handshakeTimer.cancel();
+        arbiter = network.getArbiter(hello.sourceId());
+        arbiter.addConnection(this, hello.process());
+        network.getAdmission().recordAcceptance();
+    }
+
+    private void completeClientHandshake(Hello hello) throws IOException {
+        ClientRefusal refusal = network.admitClient(hello, channel);
         boolean refusesOperations = refusal != null && hello.lane() == Lane.DATA;
-        if (inbound) {
-            // Answered even if it is refused, so that the other side can log the mismatch too. A client reads the
-            // refusals of its operations only after a hello of its own version.
-            Hello reply = network.createHello(hello.lane(), hello.sourceId());
-            sendHello(refusesOperations ? reply.withVersion(hello.version()) : reply);
-        }
-        network.validateHello(hello, channel, link);
-        if (hello.sourceId() > 0) {
-            network.admitNode(hello, channel);
-        }
+        // Answered even if it is refused, so that the client can log the mismatch too. It reads the refusals of its
+        // operations only after a hello of its own version.
+        Hello reply = network.createHello(hello.lane(), 0);
+        sendHello(refusesOperations ? reply.withVersion(hello.version()) : reply);
+        network.validateHello(hello, channel, 0);
         if (refusal == null) {
             handshakeTimer.cancel();
         } else if (refusesOperations) {
@@ -140,13 +247,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             throw new ProtocolException(refusal.reason());
         }
         established = true;
-        if (link == null) {
-            link = network.getInboundLink(hello);
-            if (link.getPeer() < 0) {
-                clientInput = new ClientInput(network, this, link, refusal);
-                link.setByteCounter(clientInput::addReplyBytes);
-            }
-            link.adoptConnection(this);
-        }
+        link = network.getInboundLink(hello);
+        clientInput = new ClientInput(network, this, link, refusal);
+        link.setByteCounter(clientInput::addReplyBytes);
+        link.adoptConnection(this);
     }
 }

@@ -46,7 +46,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     private final Environment environment;
     private final SocketBudget sockets;
 
-    private EventLoopRuntime(ClusterFile file, int nodeId, Consumer<Throwable> onFailure) {
+    private EventLoopRuntime(ClusterFile file, int nodeId, ProcessId process, Consumer<Throwable> onFailure) {
         Credentials credentials = file.getCredentials();
         TlsContexts tls = credentials == null ? null : new TlsContexts(credentials, nodeId != 0);
         sockets = nodeId == 0 ? SocketBudget.createUnlimited() : new SocketBudget(DescriptorLimits.readProcessLimits());
@@ -62,6 +62,7 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
                     new EventLoopScheduler(loop, onFailure),
                     file.clusterId(),
                     nodeId,
+                    process,
                     tls,
                     sockets,
                     carriesTables);
@@ -85,12 +86,14 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
 
     /** Creates the runtime of a process that is not a node. It knows the addresses in {@code file}. */
     public static EventLoopRuntime createClient(ClusterFile file, Consumer<Throwable> onFailure) {
-        return new EventLoopRuntime(file, 0, onFailure);
+        return new EventLoopRuntime(file, 0, ProcessId.NONE, onFailure);
     }
 
     /** Creates the runtime of a node, which accepts peers after {@link #listenForPeers}. */
     public static EventLoopRuntime createNode(ClusterFile file, NodeEntry node, Consumer<Throwable> onFailure) {
-        return new EventLoopRuntime(file, node.id(), onFailure);
+        ProcessId process =
+                new ProcessId(new SecureRandom().nextLong(), (node.host() + ":" + node.peerPort()).hashCode());
+        return new EventLoopRuntime(file, node.id(), process, onFailure);
     }
 
     public Environment getEnvironment() {
@@ -154,6 +157,14 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     /** Accepts nodes and clients. It blocks as {@link #bind} does. */
     public Channel listenForPeers(String host, int port) {
         return bind(host, port, Objects.requireNonNull(laneRouter)::acceptConnection);
+    }
+
+    /**
+     * Blocks until another node has accepted this process as its node. After {@code timeoutMs} it also returns if none has refused
+     * it in that time.
+     */
+    public void awaitAdmission(long timeoutMs) {
+        network.getAdmission().awaitResult(timeoutMs);
     }
 
     /** Stops the logic, closes every connection and ends the thread. */

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.shardfence.config.ConfigException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Endpoint;
@@ -46,6 +47,7 @@ final class PeerNetwork implements Network {
     private final EventLoopScheduler scheduler;
     private final String clusterId;
     private final int nodeId;
+    private final ProcessId process;
     private final @Nullable TlsContexts tls;
     private final SocketBudget sockets;
     /** Whether this instance has {@link Lane#TABLE} alone, or all other lanes. */
@@ -57,6 +59,8 @@ final class PeerNetwork implements Network {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Map<Lane, IntObjectMap<Link>> nodeLinks = new EnumMap<>(Lane.class);
     private final IntObjectMap<Link> clientLinks = new IntObjectHashMap<>();
+    private final IntObjectMap<ProcessArbiter> arbiters = new IntObjectHashMap<>();
+    private final Admission admission = new Admission();
     private final MemoryBudget budget;
     /** Links to nodes never wait for the budget. What they hold is not available to clients. */
     private final MemoryBudget.Account nodeAccount;
@@ -70,6 +74,7 @@ final class PeerNetwork implements Network {
             EventLoopScheduler scheduler,
             String clusterId,
             int nodeId,
+            ProcessId process,
             @Nullable TlsContexts tls,
             SocketBudget sockets,
             boolean carriesTables) {
@@ -77,6 +82,7 @@ final class PeerNetwork implements Network {
         this.scheduler = scheduler;
         this.clusterId = clusterId;
         this.nodeId = nodeId;
+        this.process = process;
         this.tls = tls;
         this.sockets = sockets;
         this.carriesTables = carriesTables;
@@ -185,14 +191,25 @@ final class PeerNetwork implements Network {
     }
 
     /** {@code link} is null if the other side opened the channel. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches Connection.
     Connection attachConnection(Channel channel, @Nullable Link link) {
-        if (carriesTables && link != null) {
+        return addHandlers(new Connection(this, channel, link == null ? 0 : link.getPeer(), link, null));
+    }
+
+    Connection attachProbe(Channel channel, int peer, ProcessArbiter.Probe probe) {
+        Connection connection = addHandlers(new Connection(this, channel, peer, null, probe));
+        connection.sendHello(
+                createHello(carriesTables ? Lane.TABLE : Lane.CONTROL, peer).withKind(Hello.Kind.PROBE));
+        return connection;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches Connection.
+    private Connection addHandlers(Connection connection) {
+        Channel channel = connection.getChannel();
+        if (carriesTables && !connection.isInbound()) {
             channel.write(channel.alloc().buffer(1).writeByte(LaneDetector.TABLE_LANE_MARKER), channel.voidPromise());
         }
-        Connection connection = new Connection(this, channel, link);
         if (tls != null) {
-            SslHandler tlsHandler = tls.createPeerHandler(channel, link == null);
+            SslHandler tlsHandler = tls.createPeerHandler(channel, connection.isInbound());
             channel.pipeline().addLast(new HandshakeInputCopier(tlsHandler), tlsHandler);
         }
         channel.pipeline().addLast(connection);
@@ -200,16 +217,37 @@ final class PeerNetwork implements Network {
     }
 
     Hello createHello(Lane lane, int targetId) {
-        return new Hello(clusterId, lane, nodeId, targetId);
+        return new Hello(Hello.VERSION, clusterId, lane, nodeId, targetId, process, Hello.Kind.NORMAL);
     }
 
-    /** {@code link} is the one that opened the channel, or null if the other side did. */
-    void validateHello(Hello hello, Channel channel, @Nullable Link link) throws IOException {
+    ProcessArbiter getArbiter(int peer) {
+        return arbiters.computeIfAbsent(peer, unused -> new ProcessArbiter(this, peer));
+    }
+
+    Admission getAdmission() {
+        return admission;
+    }
+
+    /** Ends this process's logic, because {@code peer} has found another process at this node's listed address. */
+    void failAsDuplicate(int peer) {
+        scheduler.runLogic(() -> {
+            throw new ConfigException("another process runs as this node, at the address that "
+                    + addressBook.getNodeName(peer) + " has for it. To move a node, stop it first. To add one, use"
+                    + " 'node add' and an empty data directory");
+        });
+    }
+
+    /** {@code dialedId} is the node to which this side opened the channel, or 0 if the other side opened it. */
+    void validateHello(Hello hello, Channel channel, int dialedId) throws IOException {
+        if (hello.sourceId() > 0 && hello.version() != Hello.VERSION) {
+            throw new ProtocolException(
+                    "its protocol version is " + hello.version() + ", but this one is " + Hello.VERSION);
+        }
         if (!hello.clusterId().equals(clusterId)) {
             throw new ProtocolException("it belongs to cluster " + hello.clusterId() + ", not to " + clusterId);
         }
-        if (link != null && hello.sourceId() != link.getPeer()) {
-            throw new ProtocolException("it is node " + hello.sourceId() + ", not node " + link.getPeer());
+        if (dialedId != 0 && hello.sourceId() != dialedId) {
+            throw new ProtocolException("it is node " + hello.sourceId() + ", not node " + dialedId);
         }
         if (hello.targetId() != nodeId || hello.sourceId() == nodeId) {
             throw new ProtocolException("node " + hello.sourceId() + " addressed node " + hello.targetId()
@@ -240,11 +278,7 @@ final class PeerNetwork implements Network {
         return null;
     }
 
-    void admitNode(Hello hello, Channel channel) throws ProtocolException {
-        if (hello.version() != Hello.VERSION) {
-            throw new ProtocolException(
-                    "its protocol version is " + hello.version() + ", but this one is " + Hello.VERSION);
-        }
+    void admitNode(Channel channel) {
         sockets.admitChannel(channel);
     }
 

@@ -22,6 +22,7 @@ class ClientInputMemoryTest {
                 new EventLoopScheduler(channel.eventLoop(), Assertions::fail),
                 "cluster",
                 1,
+                ProcessId.NONE,
                 null,
                 SocketBudget.createUnlimited(),
                 false);

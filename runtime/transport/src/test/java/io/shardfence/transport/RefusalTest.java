@@ -142,7 +142,7 @@ class RefusalTest extends PeerFixture {
     void clientOfAnotherVersionGetsADefiniteErrorForEachOperation() throws Exception {
         ClusterFile file = createCluster("a", false);
         TestPeer receiver = startPeer(file, 1);
-        Hello hello = new Hello(Hello.VERSION - 1, file.clusterId(), Lane.DATA, 0, 1);
+        Hello hello = new Hello(file.clusterId(), Lane.DATA, 0, 1).withVersion(Hello.VERSION - 1);
         Envelope.Builder request = Envelope.newBuilder();
         request.getDataRequestBuilder()
                 .addOperationsBuilder()

@@ -37,6 +37,8 @@ public enum Race implements KnownRace {
             Bounds.FIVE_VOTERS_COMMIT,
             "CommittedEntrySurvives",
             "A candidate counts votes that its earlier incarnation requested."),
+    VOTE_OUTLIVES_INCARNATION(
+            Bounds.TWO_PROCESSES, "OneLeaderPerTerm", "A vote names an incarnation that was drawn after it."),
     RECOVERY_QUORUM_TOO_SMALL(
             Bounds.FOUR_VOTERS_SHRINK, "CommittedEntrySurvives", "Recovery in a group of four awaits only two peers."),
     RECOVERY_KEEPS_MEMBERSHIP(
