@@ -44,6 +44,7 @@ typedef Replica {
   byte log;
   byte commit;
   byte heardNodes; /* bit set: since its start, itself included */
+  byte ownBranch;  /* the last one for which it has voted since its start, or 0 */
   bool isLeader;
   bool hasServed   /* since its start; tracked only if trustsDisks */
 }
@@ -65,6 +66,7 @@ bool isAllowed, needsBranch;
 #define hasEntry(logId, e) CONTAINS(entries[logId].ancestors, e)
 #define isAtLeastAsNew(a, b) \
   (entries[a].term > entries[b].term || (entries[a].term == entries[b].term && entries[a].index >= entries[b].index))
+#define hasOwnBranch(n) (replicas[n].ownBranch != 0 && hasEntry(replicas[n].commit, replicas[n].ownBranch))
 /* Divergence.isSameHistory */
 #define hasCommittedBranches(logId, n) \
   ((entries[replicas[n].commit].ancestors & branches & ~entries[logId].ancestors) == 0 || HAS_RACE(late_log_wins_vote))
@@ -123,7 +125,7 @@ inline Elect(n, electors) {
        if
        :: CONTAINS(electors, each) ->
           receiveTerm(each, n);
-          needsBranch = needsBranch || replicas[each].heardNodes != ALL_NODES
+          needsBranch = needsBranch || (replicas[each].heardNodes != ALL_NODES && !hasOwnBranch(each))
        :: else
        fi
      }
@@ -132,6 +134,11 @@ inline Elect(n, electors) {
      electionCount++;
      replicas[n].isLeader = true;
      branches = branches | (needsBranch -> BIT(entryCount) : 0);
+     FOR_EACH(each, NODES) {
+       replicas[each].ownBranch =
+           (needsBranch && CONTAINS(electors, each) && !hasOwnBranch(each) && electionCount < maxElections
+            -> entryCount : replicas[each].ownBranch)
+     }
      appendEntry(n)
   :: else
   fi
@@ -226,6 +233,7 @@ inline Restart(n) {
   replicas[n].isLeader = false;
   replicas[n].hasServed = false;
   replicas[n].heardNodes = BIT(n);
+  replicas[n].ownBranch = 0;
   replicas[n].commit = entries[replicas[n].log].confirmed
 }
 

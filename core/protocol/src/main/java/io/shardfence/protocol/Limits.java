@@ -27,7 +27,7 @@ public final class Limits {
 
     public static final int MIN_RATE_LIMITED_TABLE_COPY_BYTES = 32 << 10;
 
-    /** The branches that a replica remembers. A branch needs a start beside an absent member, so this many never begin between two volume snapshots. */
+    /** The branches that a replica remembers. Each start of a replica beside an absent member causes about one. */
     public static final int MAX_BRANCH_COUNT = 64;
 
     private Limits() {}

@@ -28,6 +28,8 @@ final class Divergence {
     private final Map<Integer, Long> firstTerms = new TreeMap<>();
 
     private @Nullable RaftAppliedState rebuildFloor;
+    private long votedLeadershipId;
+    private boolean hasOwnBranch;
 
     Divergence(RaftGroup group, HostContext host) {
         this.group = group;
@@ -44,11 +46,28 @@ final class Divergence {
         firstTerms.putIfAbsent(peer, term);
     }
 
-    /** Returns whether a member other than {@code candidate} may hold entries of the present term or a later one. */
+    /** Records that this process has voted for the leadership of {@code leadershipId}. */
+    void recordVote(long leadershipId) {
+        hasOwnBranch = hasOwnBranch();
+        votedLeadershipId = leadershipId;
+    }
+
+    /**
+     * Returns whether a member other than {@code candidate} may hold entries of the present term or a later one, and no branch
+     * excludes them yet. One for every election would evict the branches that tell two histories apart.
+     */
     boolean needsBranch(int candidate) {
-        return group.getMembers().stream()
-                .filter(node -> node != host.nodeId && node != candidate)
-                .anyMatch(node -> firstTerms.getOrDefault(node, Long.MAX_VALUE) >= group.getTerm());
+        return !hasOwnBranch()
+                && group.getMembers().stream()
+                        .filter(node -> node != host.nodeId && node != candidate)
+                        .anyMatch(node -> firstTerms.getOrDefault(node, Long.MAX_VALUE) >= group.getTerm());
+    }
+
+    /** Returns whether a branch is committed that began after this start, and that no restored disk can therefore have. */
+    private boolean hasOwnBranch() {
+        return hasOwnBranch
+                || group.log.branches.getThrough(group.state.commitIndex).stream()
+                        .anyMatch(branch -> branch.getLeadershipId() == votedLeadershipId);
     }
 
     /** Returns whether a log with {@code branches} holds every branch that this replica has committed. */
@@ -114,6 +133,7 @@ final class Divergence {
     void onStateDiscarded(long index) {
         if (rebuildFloor != null) {
             rebuildFloor = null;
+            hasOwnBranch = false;
             group.state.commitIndex = index;
             group.retention.resetFlushedIndex();
             group.follower.reset();

@@ -111,6 +111,7 @@ final class Election {
             long incarnation = group.getIncarnation(host.nodeId);
             saveVote(
                     peer,
+                    request.getBallotId(),
                     () -> sendReply(
                             peer,
                             request,
@@ -193,10 +194,14 @@ final class Election {
         // The requests do not wait for the disk, but the own vote counts only when it is durable.
         Ballot ballot = openBallot(false);
         votes = ballot;
-        saveVote(host.nodeId, () -> countGrant(host.nodeId, ballot.id(), group.divergence.needsBranch(host.nodeId)));
+        saveVote(
+                host.nodeId,
+                ballot.id(),
+                () -> countGrant(host.nodeId, ballot.id(), group.divergence.needsBranch(host.nodeId)));
     }
 
-    private void saveVote(int candidate, Runnable onDurable) {
+    private void saveVote(int candidate, long ballotId, Runnable onDurable) {
+        group.divergence.recordVote(LeadershipIds.createId(group.getTerm(), (int) ballotId));
         group.state.votedFor = candidate;
         unsyncedVoteCount++;
         group.saveState(() -> {

@@ -4,6 +4,7 @@ import static io.shardfence.raft.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,32 @@ class DivergenceTest {
 
         cluster.waitForEqualStates();
         assertThat(cluster.getNode(5).disk.getArchiveNames()).hasSize(1);
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
+    }
+
+    @Test
+    void lateReplicaLosesAfterManyElectionsBesideAnAbsentMember() {
+        cluster = TestCluster.createFormed(5, TestCluster.TINY_OPTIONS);
+        List.of(1, 2, 3, 4).forEach(this::copyDisk);
+        long digest = cluster.getHistory(GROUP).getServedDigest();
+        List.of(1, 2, 3, 4, 5).forEach(cluster::crashNode);
+        List.of(2, 3, 4, 5).forEach(cluster::restartNode);
+        changeLeader(Limits.MAX_BRANCH_COUNT + 16);
+        cluster.restartNode(1);
+        cluster.commitCommands(50);
+        cluster.scheduler.runFor(20_000);
+        copyDisk(5);
+        cluster.prepareVolumeRestore(digest);
+        startNodes(1, 2, 3, 4);
+        cluster.commitCommands(1);
+
+        List.of(2, 3).forEach(cluster::crashNode);
+        cluster.scheduler.runFor(2_000);
+        startNodes(5);
+        List.of(2, 3).forEach(cluster::restartNode);
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+
         assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
     }
 
