@@ -1,6 +1,7 @@
 /*
  * A coordinator that was the only voter. The group grows, and it returns with its disk and cluster
  * file from before. Only servers reach it. With a replica count of 3, one server may miss the growth.
+ * With hasPeer the group first has a second voter, which reaches it too, and has only the entries that needed both.
  */
 
 #include "checks.pml"
@@ -13,6 +14,7 @@ byte serverCount = SERVERS;
 byte witnessCount = 3; /* PossibleVoters.listMissingWitnesses */
 byte maxUnawareCount = 1;
 byte maxOldServerDisks = 1;
+bool hasPeer;
 
 mtype = {
   GrownGroupHasNoSoleVoter,
@@ -21,6 +23,7 @@ mtype = {
 mtype = {
   sole_voter_needs_no_witness, /* it recovers if nobody contradicts it */
   unannounced_promotion,       /* the learner becomes a voter before the servers know it */
+  unannounced_change,          /* the peer's log does not name the next voters */
   unsaved_announcement         /* a server reports a topology that a crash can take from it */
 };
 
@@ -28,6 +31,8 @@ byte receivedServers, savedServers, reportedServers; /* bit sets: who has the to
 byte heardServers;                                   /* bit set: since the restart */
 byte oldServerDiskCount;
 bool isAdded, isPromoted, isRestarted, knowsLearner, isRecovered;
+byte announcedVoterCount; /* RaftMembership.next_voters in the peer's log, or 0 */
+bool isPeerRemoved;
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
 
@@ -35,6 +40,9 @@ bool isAdded, isPromoted, isRestarted, knowsLearner, isRecovered;
 
 #define isAnnounced (serverCount - COUNT(reportedServers) <= maxUnawareCount || HAS_RACE(unannounced_promotion))
 #define hasWitnesses (COUNT(heardServers) >= witnessCount || HAS_RACE(sole_voter_needs_no_witness))
+#define hasTwoVoters (hasPeer && !isPeerRemoved && !isPromoted)
+#define canChangeVoters(count) (!isRestarted && hasTwoVoters && (announcedVoterCount == count || HAS_RACE(unannounced_change)))
+#define canRecover (hasPeer && announcedVoterCount != 1 -> announcedVoterCount == 0 : !knowsLearner && hasWitnesses)
 
 inline Recover() {
   printf("STEP Recover\n");
@@ -66,9 +74,13 @@ inline InstallOldDisk(n) {
 proctype Coordinator() {
   do
   :: ACTION(!isAdded && !isRestarted, printf("STEP AddLearner\n"); isAdded = true)
-  :: ACTION(isAdded && !isRestarted && !isPromoted && isAnnounced, printf("STEP PromoteLearner\n"); isPromoted = true)
+  :: ACTION(isAdded && !isRestarted && !isPromoted && !hasTwoVoters && isAnnounced,
+         printf("STEP PromoteLearner\n"); isPromoted = true)
   :: ACTION(!isRestarted, printf("STEP RestartWithOldDisk\n"); isRestarted = true)
-  :: ACTION(isRestarted && !isRecovered && !knowsLearner && hasWitnesses, Recover())
+  :: ACTION(isRestarted && !isRecovered && canRecover, Recover())
+  :: ACTION(!isRestarted && hasTwoVoters, printf("STEP AnnounceVoters\n"); announcedVoterCount = (isAdded -> 3 : 1))
+  :: ACTION(canChangeVoters(1), printf("STEP RemovePeer\n"); isPeerRemoved = true)
+  :: ACTION(isAdded && canChangeVoters(3), printf("STEP PromoteLearner\n"); isPromoted = true)
   od
 }
 

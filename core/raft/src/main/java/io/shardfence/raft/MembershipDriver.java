@@ -107,6 +107,15 @@ final class MembershipDriver {
     }
 
     private void proposeMembership(List<Integer> voters, List<Integer> learners) {
+        RaftMembership latest = group.log.memberships.getLatest();
+        if (host.soleVoter.needsAnnouncement(latest, voters)) {
+            leader.appendMembership(latest.toBuilder()
+                    .clearNextVoters()
+                    .addAllNextVoters(voters)
+                    .setTargetVersion(group.getTarget().version())
+                    .setChanged(true));
+            return;
+        }
         LOG.info(
                 "group {} changes to voters {} and learners {} in term {}",
                 group.id,

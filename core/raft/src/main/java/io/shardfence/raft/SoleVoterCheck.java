@@ -25,10 +25,10 @@ final class SoleVoterCheck {
         evidence = newEvidence;
     }
 
-    /** Returns the nodes that may be voters by now, or nothing if {@code membership} has another voter who would know. */
+    /** Returns the nodes that may be voters by now, or nothing if the other voters of {@code membership} would know of a change. */
     Set<Integer> listPossibleVoters(RaftMembership membership) {
-        Set<Integer> nodes = new TreeSet<>();
-        if (evidence != null && isSoleVoter(membership.getVotersList())) {
+        Set<Integer> nodes = new TreeSet<>(membership.getNextVotersList());
+        if (evidence != null && mayBeSoleVoter(membership)) {
             nodes.add(host.nodeId);
             nodes.addAll(membership.getLearnersList());
             nodes.addAll(evidence.listPossibleVoters());
@@ -37,9 +37,18 @@ final class SoleVoterCheck {
     }
 
     List<Integer> listMissingWitnesses(RaftMembership membership) {
-        return evidence != null && isSoleVoter(membership.getVotersList())
-                ? evidence.listMissingWitnesses()
-                : List.of();
+        return evidence != null && mayBeSoleVoter(membership) ? evidence.listMissingWitnesses() : List.of();
+    }
+
+    /**
+     * Returns whether an entry must first announce {@code nextVoters}. Of two voters, one recovers with the other's answer alone, which
+     * may be in no later quorum. See journal/bug-history-1.md.
+     */
+    boolean needsAnnouncement(RaftMembership latest, List<Integer> nextVoters) {
+        return evidence != null
+                && latest.getVotersCount() == 2
+                && nextVoters.size() != 2
+                && !latest.getNextVotersList().equals(nextVoters);
     }
 
     boolean allowsPromotion(List<Integer> voters, int learner) {
@@ -57,6 +66,10 @@ final class SoleVoterCheck {
                         && host.options
                                 .recoveryRules()
                                 .hasEnoughAnswers(host.nodeId, List.of(possible), answeredNodes));
+    }
+
+    private boolean mayBeSoleVoter(RaftMembership membership) {
+        return isSoleVoter(membership.getVotersList()) || isSoleVoter(membership.getNextVotersList());
     }
 
     private boolean isSoleVoter(List<Integer> voters) {

@@ -181,6 +181,10 @@ public enum Race implements KnownRace {
             "A replica move that was proposed before a stop begins after it."),
     CLEANUP_IGNORES_MEMBERS(
             Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A stop's cleanup does not wait for replica moves."),
+    UNANNOUNCED_CHANGE(
+            Bounds.TWO_COORDINATORS,
+            "GrownGroupHasNoSoleVoter",
+            "Two coordinators change their voters without an entry that both hold."),
     SOLE_VOTER_NEEDS_NO_WITNESS(
             Bounds.FOUR_WITNESSES, "GrownGroupHasNoSoleVoter", "A coordinator whose log has one voter recovers alone."),
     UNANNOUNCED_PROMOTION(

@@ -28,6 +28,7 @@ class SoleCoordinatorTest {
             1, new ClusterShape(1, 1, 2, 1, 16, 1, 8, true, 256, 4096, RaftOptions.DEFAULT), RuleSet.PRODUCTION, 32);
     private final SimulatedCluster cluster = simulation.getCluster();
     private final SimulatedNode founder = cluster.getNode(1);
+    private boolean hasCrashedPeer;
 
     enum Evidence {
         CLUSTER_FILE,
@@ -140,11 +141,58 @@ class SoleCoordinatorTest {
         simulation.startCluster();
         addCoordinators();
         for (int node : ADDED_NODES) {
-            changeNode("remove-" + node, ChangeNodeCommand.newBuilder().setRemove("coordinator-" + node));
-            simulation.waitUntil("it has left", () -> !cluster.getMembers().contains(cluster.getNode(node)));
+            removeCoordinator(node);
             cluster.getNode(node).retire();
         }
 
+        restartFounderAndStop();
+    }
+
+    @Test
+    void oldDiskFormsNoGroupWithARemovedCoordinator() {
+        simulation.startCluster();
+        addCoordinators();
+        FakeDisk oldDisk = founder.getDisk().copy();
+        removeCoordinator(4);
+        cluster.getNode(4).retire();
+        removeCoordinator(3);
+        List.of(5, 6).forEach(this::addCoordinator);
+
+        founder.replaceDisk(oldDisk);
+        cluster.getNetwork().isolateNodes(List.of(5, 6));
+        long electionCount = cluster.getNode(3).getRaftHost().getElectionCount();
+        founder.start();
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(founder.getRaftHost().getElectionCount()).isZero();
+        assertThat(cluster.getNode(3).getRaftHost().getElectionCount()).isEqualTo(electionCount);
+        cluster.getNetwork().unblockAllLinks();
+        restartFounderAndStop();
+    }
+
+    @Test
+    void emptyDiskDoesNotRecoverFromAPeerThatMissedTheThirdVoter() {
+        simulation.startCluster();
+        addCoordinator(3);
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (sender == founder.getId() && countVoters() == 3 && !hasCrashedPeer) {
+                hasCrashedPeer = true;
+                cluster.getNode(3).getProcess().crash();
+            }
+            return true;
+        });
+        addCoordinator(4);
+        simulation.requireOutcome(Commands.createStop("first-stop", "night"), OUTCOME_STATUS_OK);
+
+        cluster.getNode(4).getProcess().crash();
+        founder.replaceDisk(new FakeDisk(cluster.getScheduler()));
+        founder.start();
+        cluster.getNode(3).start();
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(hasCrashedPeer).isTrue();
+        assertThat(cluster.findCoordinatorLeader()).isEmpty();
+        cluster.getNode(4).start();
         restartFounderAndStop();
     }
 
@@ -162,15 +210,22 @@ class SoleCoordinatorTest {
         simulation.requireOutcome(Commands.createStop("stop", "audit"), OUTCOME_STATUS_OK);
     }
 
+    private void removeCoordinator(int node) {
+        changeNode("remove-" + node, ChangeNodeCommand.newBuilder().setRemove("coordinator-" + node));
+        simulation.waitUntil("it has left", () -> !cluster.getMembers().contains(cluster.getNode(node)));
+    }
+
     private void addCoordinators() {
-        for (int node : ADDED_NODES) {
-            var info = ClusterShape.createNode(node, NodeRole.NODE_ROLE_COORDINATOR);
-            changeNode(
-                    "add-" + node,
-                    ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId()));
-            cluster.addNode(info).start();
-            simulation.getScheduler().runFor(5_000);
-        }
+        ADDED_NODES.forEach(this::addCoordinator);
+    }
+
+    private void addCoordinator(int node) {
+        var info = ClusterShape.createNode(node, NodeRole.NODE_ROLE_COORDINATOR);
+        changeNode(
+                "add-" + node,
+                ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId()));
+        cluster.addNode(info).start();
+        simulation.getScheduler().runFor(5_000);
     }
 
     private void changeNode(String id, ChangeNodeCommand.Builder change) {
