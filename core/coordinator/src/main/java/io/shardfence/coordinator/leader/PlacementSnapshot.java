@@ -51,12 +51,14 @@ record PlacementSnapshot(
                         .sum());
     }
 
-    /** A change with a lost target may never end, so its new replicas count only until they are usable. */
+    /** A change with a lost or dead target may never end, so its new replicas count only until they are usable. */
     private static Stream<Integer> listReceivingServers(LeaderContext context, ShardInfo shard, ServerStates servers) {
-        boolean hasLostTarget = shard.getTargetReplicasList().stream().anyMatch(servers.lost()::contains);
+        boolean hasAbsentTarget = shard.getTargetReplicasList().stream()
+                .anyMatch(server ->
+                        servers.lost().contains(server) || !context.liveness().isWorking(server));
         return shard.getReplicasList().stream()
                 .skip(shard.getTargetReplicasCount())
-                .filter(server -> !hasLostTarget
+                .filter(server -> !hasAbsentTarget
                         || context.liveness()
                                         .getMemberHealth(shard.getId(), server)
                                         .getState()

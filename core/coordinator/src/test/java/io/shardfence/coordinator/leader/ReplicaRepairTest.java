@@ -75,6 +75,23 @@ class ReplicaRepairTest {
     }
 
     @Test
+    void optionalMovesThatAwaitADeadServerInMaintenanceDelayNoRepair() {
+        CoordinatorCluster cluster = createCluster(3, 24, 1, 0.3);
+        cluster.shards.rebuildDurationMs = Integer.MAX_VALUE;
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "add", ChangeNodeCommand.newBuilder().setNode(Specs.createNode(7, NodeRole.NODE_ROLE_SERVER))));
+        cluster.waitUntil(() -> cluster.countReplicas(7) == 4);
+        cluster.runSuccessfully(Commands.createMaintenance("maintenance", "node-5", 100 * LONG_OUTAGE_MS));
+        cluster.shards.deadServers.add(5);
+        cluster.shards.rebuiltServers.add(7);
+
+        cluster.shards.deadServers.add(FIRST_SERVER);
+        cluster.scheduler.runFor(LONG_OUTAGE_MS + 20_000);
+
+        assertThat(cluster.countReplicas(7)).isEqualTo(24);
+    }
+
+    @Test
     void pausedMoveDoesNotHideTheMajorityOfAZone() {
         CoordinatorCluster cluster = createCluster(4, 1, 3, 0.1);
         // Only servers 4 and 7 share a zone.
