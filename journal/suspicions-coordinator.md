@@ -11,6 +11,7 @@ Models raised these by reading the code and the manual. Another model gave the v
 | The 15 s that make a shard hot restart with each term | Followers measure too. A new leader still forgets which hot chunks were separated, so the balancer may rejoin two, which are then separated again. | `LoadBalancingTest.hotChunksAreSeparatedWithALeaderChangeEveryThreeSeconds` |
 | The 90 s for an unsettled server restart with each term | Each coordinator also times each server. A restart of the coordinator still resets that, which only postpones optional moves. | `CoordinatorFaultsTest.restartingServerPostponesOptionalMovesOnlyBrieflyAcrossTerms` |
 | Four optional moves that wait for a dead server in maintenance delay a repair onto their target | Their new replicas count as receiving only until they are usable. | `ReplicaRepairTest.optionalMovesThatAwaitADeadServerInMaintenanceDelayNoRepair` |
+| A replica move is cancelled on an outdated report, after its learner has replaced a voter | The shard then had to rebuild the replica that it had just removed, under the hold. A move is now paused first, and cancelled once the shard has logged the pause. | `NodeRemovalScenariosTest.stopDoesNotUndoAMoveThatHasEndedSinceItsLastReport`, and the race `unpaused-cancellation` |
 | Two rules that fit only separately pass a drain's check | See [misc-1](bug-misc-1.md). | |
 
 ## Not fixed

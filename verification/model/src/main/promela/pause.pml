@@ -3,7 +3,7 @@
  * old, topology. The shard's log appears as its committed membership.
  *
  * The topology's versions are: no change, the change has begun, it is paused, it is paused with its
- * first promotion recorded, and it is complete.
+ * first promotion recorded, and it is complete or cancelled.
  */
 
 #include "checks.pml"
@@ -12,10 +12,10 @@
 #define VOTERS 5
 #endif
 
-bool isProposalDelayed;
+bool isProposalDelayed, cancelsMove;
 
 mtype = {
-  HoldKeepsMembers,
+  HoldKeepsMembers, CancellationUndoesNoPromotion,
   PausedMoveIsAcknowledged, PartialMoveIsAcknowledged /* reachability goals */
 };
 mtype = {
@@ -23,6 +23,7 @@ mtype = {
   unlogged_pause,         /* a leader reports a pause that its successor need not know */
   unrecorded_promotion,   /* the OK does not wait until the topology has the voters of a paused change */
   move_begins_under_hold, /* a move that was proposed before the stop applies after it */
+  unpaused_cancellation,  /* a move is cancelled on a report that may precede a promotion */
   cleanup_ignores_members /* the OK does not wait for replica moves */
 };
 
@@ -56,6 +57,14 @@ inline UpdateTopology(version) {
 #define hasLoggedPause (topology == PAUSED && isPauseReported)
 #define isSettled \
   (topology == STEADY || topology >= RECORDED || (hasLoggedPause && (promotedCount == 0 || HAS_RACE(unrecorded_promotion))))
+#define canCancelMove \
+  (cancelsMove && isHeld && !isStopAnswered \
+   && ((hasLoggedPause && promotedCount == 0) || (topology == BEGUN && HAS_RACE(unpaused_cancellation))))
+inline CancelMove() {
+  check(CancellationUndoesNoPromotion, promotedCount == 0);
+  UpdateTopology(COMPLETE)
+}
+
 #define canAnswerStop (isHeld && !isStopAnswered && (isSettled || HAS_RACE(cleanup_ignores_members)))
 inline AnswerStop() {
   printf("STEP AnswerStop\n");
@@ -71,6 +80,7 @@ inline AnswerStop() {
 inline PromoteLearner() {
   printf("STEP PromoteLearner leader=%d\n", leader);
   check(HoldKeepsMembers, !isStopAnswered);
+  check(CancellationUndoesNoPromotion, topology != COMPLETE);
   loggedVersion = target;
   promotedCount++
 }
@@ -87,6 +97,7 @@ proctype Coordinator() {
   :: ACTION(isHeld && topology == BEGUN, UpdateTopology(PAUSED))
   :: ACTION(hasLoggedPause && promotedCount > 0, UpdateTopology(RECORDED))
   :: ACTION(promotedCount == LEARNERS && topology != COMPLETE, UpdateTopology(COMPLETE))
+  :: ACTION(canCancelMove, CancelMove())
   :: ACTION(canAnswerStop, AnswerStop())
   od
 }

@@ -75,6 +75,7 @@ enum Bounds {
     UNCOMMITTED_FULL_RECIPIENT(TABLES, "fullReplica = 2; diskLossCount = 2; silenceCount = 1; commitsAtOnce = false"),
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
+    CANCELLED_REPLICA_MOVE(Specification.PAUSE, "cancelsMove = true"),
     TWO_COORDINATORS(Specification.GROWTH, "hasPeer = true"),
     FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),

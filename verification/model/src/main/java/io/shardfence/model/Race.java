@@ -181,6 +181,10 @@ public enum Race implements KnownRace {
             "A replica move that was proposed before a stop begins after it."),
     CLEANUP_IGNORES_MEMBERS(
             Bounds.HELD_REPLICA_MOVE, "HoldKeepsMembers", "A stop's cleanup does not wait for replica moves."),
+    UNPAUSED_CANCELLATION(
+            Bounds.CANCELLED_REPLICA_MOVE,
+            "CancellationUndoesNoPromotion",
+            "A replica move is cancelled before its shard has logged a pause."),
     UNANNOUNCED_CHANGE(
             Bounds.TWO_COORDINATORS,
             "GrownGroupHasNoSoleVoter",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.JobState;
@@ -97,6 +98,48 @@ class NodeRemovalScenariosTest {
                 "the removal commits",
                 () -> cluster.getTopology().getNodesList().stream()
                         .noneMatch(node -> node.getName().equals(server)));
+    }
+
+    /** The coordinator last hears of the move when its learner has received nothing. */
+    @Test
+    void stopDoesNotUndoAMoveThatHasEndedSinceItsLastReport() {
+        Simulation simulation =
+                new Simulation(1, ClusterShape.createStopped(4, 1, 16, 1, 8), RuleSet.PRODUCTION, KEY_COUNT);
+        simulation.startCluster();
+        SimulatedCluster cluster = simulation.getCluster();
+        SimulatedNode server =
+                cluster.getNode(cluster.getTopology().getShards(0).getReplicas(2));
+        simulation.getScheduler().runFor(5_000);
+        simulation.requireOutcome(
+                Commands.createNodeChange(
+                        "remove",
+                        ChangeNodeCommand.newBuilder()
+                                .setRemove(server.getInfo().getName())),
+                OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "the move begins",
+                () -> Topologies.isChangingReplicas(cluster.getTopology().getShards(0)));
+        List<Integer> expectedReplicas = cluster.getTopology().getShards(0).getTargetReplicasList();
+        int learner = cluster.getTopology().getShards(0).getReplicas(3);
+        FakeNetwork.MessageFilter filter =
+                (sender, receiver, lane, message) -> message.getServerHeartbeat().getLedGroupsList().stream()
+                        .flatMap(group -> group.getMembersList().stream())
+                        .noneMatch(member -> member.getNode() == learner);
+        cluster.getNetwork().addFilter(filter);
+        simulation.waitUntil(
+                "the learner is promoted",
+                () -> cluster.findShardLeader(0).stream()
+                        .flatMap(leader -> leader.getRaftHost().describeLedGroups().stream())
+                        .flatMap(group -> group.getMembersList().stream())
+                        .anyMatch(member -> member.getNode() == learner && member.getVoter()));
+
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(200);
+        cluster.getNetwork().removeFilter(filter);
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(cluster.getTopology().getShards(0).getReplicasList()).isEqualTo(expectedReplicas);
     }
 
     @Test

@@ -33,14 +33,17 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
         if (beginsPause && context.liveness().findGroupHealth(shard.getId()) == null) {
             return Optional.empty();
         }
-        if (verdict == Verdict.CANCEL || (beginsPause && hasReceivedNothing(shard))) {
+        boolean cancels = verdict == Verdict.CANCEL
+                || (verdict == Verdict.PAUSE && (beginsPause ? hasReceivedNothing(shard) : shard.getCancelsChange()));
+        // The reports of the members may be outdated. Only a logged pause proves that no replaced voter has left.
+        if (cancels && hasLoggedPause(shard)) {
             return Optional.of(cancelChange(shard));
         }
-        return shard.getChangePaused() == (verdict == Verdict.PAUSE)
-                ? Optional.empty()
-                : Optional.of(shard.toBuilder()
-                        .setChangePaused(verdict == Verdict.PAUSE)
-                        .build());
+        ShardInfo revised = shard.toBuilder()
+                .setChangePaused(verdict != Verdict.CONTINUE)
+                .setCancelsChange(cancels)
+                .build();
+        return revised.equals(shard) ? Optional.empty() : Optional.of(revised);
     }
 
     /** Returns whether, under a hold, the members of {@code shard} can change only by a repair. */
@@ -91,6 +94,7 @@ record ReplicaMoveSupervisor(LeaderContext context, ServerStates servers) {
         return shard.toBuilder()
                 .clearPlannedMove()
                 .clearChangePaused()
+                .clearCancelsChange()
                 .clearTargetReplicas()
                 .addAllTargetReplicas(targets)
                 .build();

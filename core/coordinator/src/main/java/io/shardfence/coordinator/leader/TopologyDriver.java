@@ -93,6 +93,7 @@ final class TopologyDriver {
             return Optional.of(shard.toBuilder()
                     .clearRebalancing()
                     .clearChangePaused()
+                    .clearCancelsChange()
                     .clearReplicas()
                     .addAllReplicas(shard.getTargetReplicasList())
                     .build());
