@@ -20,4 +20,4 @@ or the [witnesses](bug-core-3.md) if it would be the only one. `growth.pml` has 
 
 **Cost.** One more commit in such a change. If the third coordinator dies between the two entries, a restart waits for it, or for `recover --trust-disks`.
 
-**Test.** `SoleCoordinatorTest.oldDiskFormsNoGroupWithARemovedCoordinator` and `emptyDiskDoesNotRecoverFromAPeerThatMissedTheThirdVoter`.
+**Test.** `SoleCoordinatorTest.oldDiskFormsNoGroupWithARemovedCoordinator` and `emptyDiskDoesNotRecoverFromAPeerThatMissedTheThirdVoter`. The script of history-2 can no longer promote the third voter beside the frozen one.
