@@ -50,6 +50,10 @@ class RepositoryOptions {
             return super.isPresent();
         }
 
+        BackupManifest readManifestForRestore(Repository repository) throws IOException {
+            return new Catalog(repository).readManifestForRestore(backupId);
+        }
+
         BackupManifest readManifest(Repository repository) throws IOException {
             return new Catalog(repository).readManifest(backupId);
         }

@@ -3,7 +3,6 @@ package io.shardfence.cli.backup;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
-import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.job.RepositoryRestore;
 import io.shardfence.backup.repository.Repository;
@@ -66,7 +65,10 @@ public final class RestoreCommand extends ChangeCommand {
     private int restoreDirectory(AdminClient admin, Path source) throws IOException, InterruptedException {
         BackupSet backup = stopIdOption.verifyDirectory(source);
         printNotice(BackupReports.formatSummary("verified", source, backup));
-        Restore.Result result = restoreBackup(admin, backup);
+        Restore.Result result;
+        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            result = Restore.restoreBackup(admin, client, backup, getId("restore"));
+        }
         return reportResult(
                 result,
                 BackupReports.createTree(source, backup),
@@ -75,11 +77,14 @@ public final class RestoreCommand extends ChangeCommand {
 
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
         try (Repository repository = repositoryOptions.openRepository()) {
-            BackupManifest manifest = repositoryOptions.readManifest(repository);
+            BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
             RepositoryRestore source =
                     new RepositoryRestore(admin, repository, manifest, getTimeout(), this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));
-            Restore.Result result = restoreBackup(admin, source);
+            Restore.Result result;
+            try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+                result = source.restoreBackup(client, getId("restore"));
+            }
             Map<String, Object> tree = BackupReports.createResultTree(repository, manifest);
             if (result == Restore.Result.REPLAYED) {
                 return reportResult(result, tree, verb -> verb + " " + BackupReports.formatBackup(manifest));
@@ -89,13 +94,6 @@ public final class RestoreCommand extends ChangeCommand {
                     BackupReports.addCounts(tree, source.getCounter()),
                     verb -> verb + " " + BackupReports.formatBackup(manifest) + ": "
                             + BackupReports.formatCounts(source.getCounter()));
-        }
-    }
-
-    private Restore.Result restoreBackup(AdminClient admin, RestoreSource source)
-            throws IOException, InterruptedException {
-        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            return Restore.restoreBackup(admin, client, source, getId("restore"));
         }
     }
 

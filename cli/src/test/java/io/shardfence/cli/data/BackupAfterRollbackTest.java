@@ -17,10 +17,12 @@ import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.ShardCut;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,13 +47,19 @@ class BackupAfterRollbackTest {
         runBackup();
         saveVolumes(List.of("server-1"));
         TestRows.writeRows(cluster, Map.of("kept", "lost", "added", "lost"));
-        assertThat(runBackup().get("incremental").asBoolean()).isTrue();
+        JsonNode lostBackup = runBackup();
+        assertThat(lostBackup.get("incremental").asBoolean()).isTrue();
 
         restoreVolumes(List.of("server-1"));
 
         assertThat(runBackup().get("incremental").asBoolean()).isFalse();
         assertThat(runBackup().get("incremental").asBoolean()).isTrue();
         assertBackupEqualsCluster();
+
+        runFullBackup();
+        JsonNode prune = runPrune();
+        assertThat(prune.get("earlier_history_backups")).containsExactly(lostBackup.get("backup"));
+        assertThat(prune.get("kept")).hasSize(2);
     }
 
     @Test
@@ -69,6 +77,46 @@ class BackupAfterRollbackTest {
         cluster.runJson(0, "restore", "--repository", getRepositoryPath());
         runBackup();
         assertThat(TestRows.readRows(cluster)).isEqualTo(Map.of("added", "saved"));
+        assertThat(runPrune().get("kept")).hasSize(1);
+    }
+
+    @Test
+    void pruneKeepsTheBackupOfALostClusterAndThatOfAnUnfinishedRestore() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        String restoredId = runBackup().get("backup").asText();
+        String lostId = runFullBackup();
+        restoreVolumes(nodes);
+        Path rowFile;
+        try (Stream<Path> paths = Files.walk(Path.of(getRepositoryPath(), "data", restoredId))) {
+            rowFile = paths.filter(path -> path.getFileName().toString().startsWith("rows-"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        String[] restore = {"restore", "--backup", restoredId, "--repository", getRepositoryPath()};
+        // A corrupt block interrupts the restore after its fence.
+        flipBit(rowFile);
+        // A file in place of the directory refuses the pin, even to root.
+        Path pins = Files.createFile(Path.of(getRepositoryPath(), "restores"));
+        assertThat(cluster.runCli(restore).expectExitCode(3).err()).contains("cannot pin", "is corrupt");
+        Files.delete(pins);
+        cluster.runJson(3, restore);
+        flipBit(rowFile);
+
+        JsonNode prune = runPrune();
+        assertThat(prune.get("deleted")).isEmpty();
+        assertThat(prune.at("/restore_pins/0/backup").asText()).isEqualTo(restoredId);
+        // As a prune does that began before the restore.
+        Files.delete(Path.of(getRepositoryPath(), "backups", restoredId));
+        cluster.runJson(0, restore);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(Map.of("added", "saved"));
+        assertThat(pins).isEmptyDirectory();
+
+        String newId = runFullBackup();
+        assertThat(runPrune().get("kept")).map(JsonNode::asText).containsExactly(lostId, newId);
+        cluster.runJson(0, "backup", "prune", "--keep=1", "--delete", lostId, "--repository", getRepositoryPath());
+        assertThat(Path.of(getRepositoryPath(), "data").toFile().list()).containsExactly(newId);
     }
 
     @Test
@@ -110,6 +158,16 @@ class BackupAfterRollbackTest {
         return cluster.runJson(0, "backup", "--repository", getRepositoryPath());
     }
 
+    private String runFullBackup() {
+        return cluster.runJson(0, "backup", "--full", "--repository", getRepositoryPath())
+                .get("backup")
+                .asText();
+    }
+
+    private JsonNode runPrune() {
+        return cluster.runJson(0, "backup", "prune", "--keep=1", "--repository", getRepositoryPath());
+    }
+
     private String getRepositoryPath() {
         return directory.resolve("repository").toString();
     }
@@ -137,5 +195,11 @@ class BackupAfterRollbackTest {
             PathUtils.copyDirectory(directory.resolve(node), cluster.getDataDirectory(node));
         }
         LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
     }
 }

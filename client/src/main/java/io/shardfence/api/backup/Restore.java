@@ -91,6 +91,7 @@ public final class Restore {
             return Result.ALREADY_RESTORED;
         }
         RestoreStage stage = resuming ? latest.getStage() : RestoreStage.RESTORE_STAGE_CHECKING;
+        backup.pinBackup(resuming && latest.getBackup().equals(backup.getDigest()));
         Failures.requireOk(beginRestore(latest.getVersion(), stage));
         long token = latest.getVersion() + 1;
         if (stage == RestoreStage.RESTORE_STAGE_CHECKING) {

@@ -11,6 +11,12 @@ public interface RestoreSource {
     /** Returns where the backup is, for the operator. */
     String getLocation();
 
+    /**
+     * Protects the backup from deletion, before the cluster is fenced. {@code resuming} says that the cluster has an
+     * unfinished restore of this backup.
+     */
+    default void pinBackup(boolean resuming) throws IOException {}
+
     /** Writes every row into a cluster that has none but rows of this backup. It may overwrite those. */
     void loadRows(ShardfenceClient loader, long restoreToken) throws IOException, InterruptedException;
 

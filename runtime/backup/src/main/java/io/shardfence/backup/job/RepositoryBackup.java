@@ -10,6 +10,7 @@ import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.FileCheck;
+import io.shardfence.backup.repository.Histories;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupEvent;
@@ -142,7 +143,8 @@ public final class RepositoryBackup {
         String id = catalog.createBackupId(admin.getBriefStatus().getTimeUs());
         try (BackupCut cut = new BackupCut(client, id, List.of())) {
             PendingBackup.Builder pending = beginBackup(id, full);
-            List<ShardEntryId> baseCuts = pending.getManifest().getCutsList();
+            Predecessor predecessor = Predecessor.findPredecessor(catalog, pending.getManifest());
+            List<ShardEntryId> baseCuts = predecessor.cuts();
             cut.setBaseCuts(baseCuts);
             StatusReply held = taker.takeCut(cut);
             catalog.requireHighestId(id);
@@ -150,6 +152,12 @@ public final class RepositoryBackup {
                 notices.accept(
                         "taking a full backup, because the shards' logs do not contain the cut of the previous one");
                 pending.clearBaseRowVersion().getManifestBuilder().clearLayers();
+            }
+            if (!predecessor.isContinuedBy(id, cut.getShards(), held.getRestore(), admin, catalog)) {
+                new Histories(repository).beginHistory(id);
+                notices.accept(
+                        "warning: backup " + id + " begins a new history, because this cluster may lack rows of the"
+                                + " earlier backups; `backup prune` keeps the newest of those too");
             }
             pending.addAllCuts(cut.getShards())
                     .getManifestBuilder()

@@ -3,6 +3,7 @@ package io.shardfence.backup.job;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowLoader;
@@ -11,11 +12,15 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.FileCheck;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.backup.repository.RestorePin;
+import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
@@ -36,6 +41,8 @@ public final class RepositoryRestore implements RestoreSource {
     private final BackupManifest manifest;
     private final BackupReader reader;
     private final Duration timeout;
+    private final RestorePin pin;
+    private final Consumer<String> warnings;
     private final ProgressNotices notices;
     private final RowCounter counter = new RowCounter();
 
@@ -54,6 +61,52 @@ public final class RepositoryRestore implements RestoreSource {
         this.notices = new ProgressNotices(notices);
         FileCheck.checkLayers(repository, manifest.getLayersList());
         reader = new BackupReader(repository, manifest);
+        pin = new RestorePin(manifest.getBackupId(), admin.getBriefStatus().getClusterId());
+        warnings = notices;
+    }
+
+    /** As {@link Restore#restoreBackup}. The backup stays pinned unless the cluster is known not to need it any longer. */
+    public Restore.Result restoreBackup(ShardfenceClient client, String id) throws IOException, InterruptedException {
+        try {
+            Restore.Result result = Restore.restoreBackup(admin, client, this, id);
+            deletePinIfUnneeded();
+            return result;
+        } catch (AdminException e) {
+            // After a retryable failure, the restore may still begin.
+            if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
+                deletePinIfUnneeded();
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public void pinBackup(boolean resuming) {
+        try {
+            if (!pin.writeFile(repository, manifest) && !resuming) {
+                throw Failures.createRejected("a prune has just deleted backup " + pin.backupId());
+            }
+        } catch (IOException e) {
+            // A read-only or full repository must not prevent a restore.
+            warnings.accept("warning: cannot pin backup " + pin.backupId()
+                    + ", so suspend `backup prune` until the restore has ended: " + e.getMessage());
+        }
+    }
+
+    private void deletePinIfUnneeded() {
+        try {
+            if (pin.findManifest(repository).isPresent() && !isRestoring(admin.getStatus(), pin.backupId())) {
+                pin.deleteFile(repository);
+            }
+        } catch (IOException | AdminException e) {
+            warnings.accept("warning: backup " + pin.backupId()
+                    + " may still be pinned, which `backup prune` will report: " + e.getMessage());
+        }
+    }
+
+    private static boolean isRestoring(StatusReply status, String backupId) {
+        return Restores.isUnfinished(status.getRestore())
+                && status.getRestore().getBackup().equals(backupId);
     }
 
     @Override

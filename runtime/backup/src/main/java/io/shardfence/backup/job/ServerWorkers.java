@@ -83,7 +83,8 @@ public final class ServerWorkers implements BackupWorkers {
     public Scheduler.Cancellable startLoad(String backupId, LoadSlice slice, Consumer<WorkProgress> listener) {
         Topology topology = topologySupplier.get();
         return startWork(slice.getRepository(), listener, (repository, reporter) -> {
-            BackupReader reader = new BackupReader(repository, new Catalog(repository).readManifest(backupId));
+            BackupReader reader =
+                    new BackupReader(repository, new Catalog(repository).readManifestForRestore(backupId));
             RowCounter counter = new RowCounter();
             try (ShardfenceClient client =
                     ShardfenceClient.connectForRestore(clusterFile, topology, WRITE_TIMEOUT, slice.getRestoreToken())) {

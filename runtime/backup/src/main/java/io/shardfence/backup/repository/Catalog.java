@@ -38,8 +38,13 @@ public final class Catalog {
     /** The owner of a discarded backup can write its record again, so a new id must be above these too. */
     private final Set<String> discardedIds = ConcurrentHashMap.newKeySet();
 
-    /** The ids in {@code data}, {@code pending} and {@code backups}, ascending. */
-    record Listing(List<String> dataIds, List<String> pendingIds, List<String> backupIds) {}
+    /** The contents of {@code data}, {@code pending}, {@code backups}, {@code histories} and {@code restores}, ascending. */
+    record Listing(
+            List<String> dataIds,
+            List<String> pendingIds,
+            List<String> backupIds,
+            List<String> historyStartIds,
+            List<RestorePin> pins) {}
 
     public Catalog(Repository repository) {
         this.repository = repository;
@@ -58,7 +63,7 @@ public final class Catalog {
     }
 
     /** Returns the id of the backup that wrote {@code layer}. */
-    static String getBackupId(BlobReference layer) {
+    public static String getBackupId(BlobReference layer) {
         return checkId(layer.getFile().split("/", -1)[1]);
     }
 
@@ -78,8 +83,27 @@ public final class Catalog {
                                 + (backupId == null ? "" : " " + backupId)));
     }
 
+    /** As {@link #readManifest}, but it also finds the copy in a {@link RestorePin}. */
+    public BackupManifest readManifestForRestore(@Nullable String backupId) throws IOException {
+        try {
+            return readManifest(backupId);
+        } catch (AdminException e) {
+            for (RestorePin pin : listContents().pins()) {
+                Optional<BackupManifest> copy =
+                        pin.backupId().equals(backupId) ? pin.findManifest(repository) : Optional.empty();
+                if (copy.isPresent()) {
+                    return copy.get();
+                }
+            }
+            throw e;
+        }
+    }
+
     public Optional<BackupManifest> findManifest(String backupId) throws IOException {
-        String file = MANIFEST_DIRECTORY + "/" + checkId(backupId);
+        return findManifestFile(MANIFEST_DIRECTORY + "/" + checkId(backupId));
+    }
+
+    Optional<BackupManifest> findManifestFile(String file) throws IOException {
         Optional<BackupManifest> manifest = repository.findRecord(file, BackupManifest.parser());
         if (manifest.isPresent()
                 && !manifest.get()
@@ -225,11 +249,13 @@ public final class Catalog {
     }
 
     /**
-     * Deletes all but the newest {@code keepCount} backups, and the files that nothing needs. It deletes nothing if a backup
-     * to keep lacks a file, or if that could delete the last intact backup. Returns the ids that it deleted.
+     * Deletes the backups that are neither pinned nor among the newest {@code keepCount} of their history, those in {@code
+     * forcedIds} with their pins, and the files that nothing needs. It deletes nothing if a backup to keep lacks a file, or if
+     * that could delete the last intact backup of a history.
      */
-    public List<String> pruneBackups(int keepCount) throws IOException, InterruptedException {
-        return new Pruner(repository, this).pruneBackups(keepCount);
+    public PruneResult pruneBackups(int keepCount, List<String> forcedIds) throws IOException, InterruptedException {
+        forcedIds.forEach(Catalog::checkId);
+        return new Pruner(repository, this).pruneBackups(keepCount, forcedIds);
     }
 
     void deleteManifest(String backupId) throws IOException {
@@ -242,9 +268,15 @@ public final class Catalog {
 
     Listing listContents() throws IOException {
         // A backup is pending before it has data, and has a manifest before it ceases to be pending. Hence this order.
-        List<List<String>> listings =
-                repository.store.listDirectories(List.of(DATA_DIRECTORY, PENDING_DIRECTORY, MANIFEST_DIRECTORY));
-        return new Listing(selectIds(listings.get(0)), selectIds(listings.get(1)), selectIds(listings.get(2)));
+        // The start of a history precedes its manifests, and a pin counts only if it precedes its manifest's deletion.
+        List<List<String>> listings = repository.store.listDirectories(List.of(
+                DATA_DIRECTORY, PENDING_DIRECTORY, MANIFEST_DIRECTORY, Histories.DIRECTORY, RestorePin.DIRECTORY));
+        return new Listing(
+                selectIds(listings.get(0)),
+                selectIds(listings.get(1)),
+                selectIds(listings.get(2)),
+                selectIds(listings.get(3)),
+                RestorePin.parseNames(listings.get(4)));
     }
 
     private List<String> listIds(String directory) throws IOException {
@@ -252,11 +284,15 @@ public final class Catalog {
     }
 
     private static List<String> selectIds(List<String> names) {
-        return names.stream().filter(ID.asMatchPredicate()).toList();
+        return names.stream().filter(Catalog::isId).toList();
     }
 
-    private static String checkId(String backupId) {
-        if (!ID.matcher(backupId).matches()) {
+    static boolean isId(String name) {
+        return ID.matcher(name).matches();
+    }
+
+    static String checkId(String backupId) {
+        if (!isId(backupId)) {
             throw new IllegalArgumentException(
                     "'" + backupId + "' is not a backup id; `shardfence backup list` shows them");
         }

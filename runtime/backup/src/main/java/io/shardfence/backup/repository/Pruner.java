@@ -24,14 +24,91 @@ final class Pruner {
         this.catalog = catalog;
     }
 
-    List<String> pruneBackups(int keepCount) throws IOException, InterruptedException {
+    PruneResult pruneBackups(int keepCount, List<String> forcedIds) throws IOException, InterruptedException {
         Catalog.Listing before = catalog.listContents();
-        List<String> ids = before.backupIds();
-        List<String> prunedIds = ids.subList(0, Math.max(0, ids.size() - keepCount));
-        List<String> keptIds = ids.subList(prunedIds.size(), ids.size());
+        List<RestorePin> pins = before.pins().stream()
+                .filter(pin -> !forcedIds.contains(pin.backupId()))
+                .toList();
+        List<String> pinnedIds = pins.stream().map(RestorePin::backupId).toList();
+        List<String> newestIds = new ArrayList<>();
+        List<String> earlierHistoryIds = new ArrayList<>();
+        List<List<String>> histories = Histories.groupBackups(before);
+        for (int index = 0; index < histories.size(); index++) {
+            List<String> ids = histories.get(index);
+            if (index < histories.size() - 1) {
+                earlierHistoryIds.addAll(selectEarlierBackups(excludeIds(ids, forcedIds), keepCount, pinnedIds));
+            } else {
+                newestIds.addAll(selectCurrentBackups(ids, keepCount, pinnedIds, forcedIds));
+            }
+        }
+        newestIds.addAll(earlierHistoryIds);
+        List<String> prunedIds = excludeIds(excludeIds(before.backupIds(), newestIds), pinnedIds);
+        List<String> keptIds = excludeIds(before.backupIds(), prunedIds);
+        Set<String> neededIds = listNeeds(before.pendingIds(), keptIds, pins);
+        for (RestorePin pin : before.pins()) {
+            if (!pins.contains(pin)) {
+                pin.deleteFile(repository);
+            }
+        }
+        for (String id : prunedIds) {
+            catalog.deleteManifest(id);
+        }
+        // A backup may have begun to build on one of those, or a restore to read it.
+        Catalog.Listing after = catalog.listContents();
+        if (!after.backupIds().containsAll(keptIds)
+                || after.backupIds().stream().anyMatch(prunedIds::contains)) {
+            throw Failures.createRetryable("the backups should now be " + keptIds + ", but are " + after.backupIds()
+                    + "; is another prune running?");
+        }
+        neededIds.addAll(listNeeds(after.pendingIds(), after.backupIds(), after.pins()));
+        for (String id : after.dataIds()) {
+            if (!neededIds.contains(id)) {
+                catalog.deleteData(id);
+            }
+        }
+        new Histories(repository).deleteUnneededStarts(after);
+        return new PruneResult(
+                prunedIds,
+                earlierHistoryIds,
+                after.pins().stream()
+                        .filter(pin -> !newestIds.contains(pin.backupId()))
+                        .toList());
+    }
+
+    /** Returns the backups to keep of the newest history, {@code ids}, once they are proved to replace the others. */
+    private List<String> selectCurrentBackups(
+            List<String> ids, int keepCount, List<String> pinnedIds, List<String> forcedIds)
+            throws IOException, InterruptedException {
+        List<String> keptIds = selectNewestIds(ids, keepCount);
+        if (keptIds.stream().anyMatch(forcedIds::contains)) {
+            throw new IllegalArgumentException(
+                    "--delete must name none of the backups that --keep " + keepCount + " keeps: " + keptIds);
+        }
+        List<String> prunedIds = new ArrayList<>(excludeIds(excludeIds(ids, keptIds), pinnedIds));
+        prunedIds.addAll(forcedIds);
+        checkSuccessors(prunedIds, keptIds);
+        return keptIds;
+    }
+
+    /** As {@link #selectCurrentBackups}, for an earlier history. Its files are checked only if it loses a backup. */
+    private List<String> selectEarlierBackups(List<String> ids, int keepCount, List<String> pinnedIds)
+            throws IOException, InterruptedException {
+        List<String> keptIds = selectNewestIds(ids, keepCount);
+        List<String> prunedIds = excludeIds(excludeIds(ids, keptIds), pinnedIds);
+        try {
+            if (!prunedIds.isEmpty()) {
+                checkSuccessors(prunedIds, keptIds);
+            }
+            return keptIds;
+        } catch (AdminException e) {
+            // No new backup can repair this history, so a refusal would block every later prune.
+            return ids;
+        }
+    }
+
+    private void checkSuccessors(List<String> prunedIds, List<String> keptIds)
+            throws IOException, InterruptedException {
         List<BackupManifest> kept = readManifests(keptIds);
-        Set<String> neededIds = listPendingNeeds(before.pendingIds());
-        kept.forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
         FileCheck.checkLayers(
                 repository,
                 kept.stream()
@@ -39,23 +116,14 @@ final class Pruner {
                         .distinct()
                         .toList());
         requireIntactSuccessor(prunedIds, kept);
-        for (String id : prunedIds) {
-            catalog.deleteManifest(id);
-        }
-        // A backup may have begun to build on one of those.
-        Catalog.Listing after = catalog.listContents();
-        if (!after.backupIds().containsAll(keptIds)
-                || after.backupIds().stream().anyMatch(prunedIds::contains)) {
-            throw Failures.createRetryable("the backups should now be " + keptIds + ", but are " + after.backupIds()
-                    + "; is another prune running?");
-        }
-        neededIds.addAll(listNeeds(after.pendingIds(), after.backupIds()));
-        for (String id : after.dataIds()) {
-            if (!neededIds.contains(id)) {
-                catalog.deleteData(id);
-            }
-        }
-        return prunedIds;
+    }
+
+    private static List<String> selectNewestIds(List<String> ids, int count) {
+        return ids.subList(Math.max(0, ids.size() - count), ids.size());
+    }
+
+    private static List<String> excludeIds(List<String> ids, List<String> excludedIds) {
+        return ids.stream().filter(id -> !excludedIds.contains(id)).toList();
     }
 
     /** Deletes the files of the pending backup {@code backupId}, unless it has a manifest or another backup builds on it. */
@@ -64,7 +132,7 @@ final class Pruner {
         List<String> otherPendingIds = new ArrayList<>(listing.pendingIds());
         otherPendingIds.remove(backupId);
         try {
-            if (listNeeds(otherPendingIds, listing.backupIds()).contains(backupId)) {
+            if (listNeeds(otherPendingIds, listing.backupIds(), listing.pins()).contains(backupId)) {
                 return;
             }
         } catch (AdminException e) {
@@ -122,10 +190,16 @@ final class Pruner {
         }
     }
 
-    /** Returns the ids whose directories in {@code data} those backups need. */
-    private Set<String> listNeeds(List<String> pendingIds, List<String> backupIds) throws IOException {
+    /** Returns the ids whose directories in {@code data} those backups and pins need. */
+    private Set<String> listNeeds(List<String> pendingIds, List<String> backupIds, List<RestorePin> pins)
+            throws IOException {
         Set<String> neededIds = listPendingNeeds(pendingIds);
         readManifests(backupIds).forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
+        for (RestorePin pin : pins) {
+            if (!backupIds.contains(pin.backupId())) {
+                pin.findManifest(repository).ifPresent(manifest -> neededIds.addAll(listDataIds(manifest)));
+            }
+        }
         return neededIds;
     }
 

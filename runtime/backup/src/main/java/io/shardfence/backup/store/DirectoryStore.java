@@ -9,6 +9,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -25,7 +26,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A directory that all servers share. What it creates gets the permissions of the root, whatever the umask. */
+/** A directory that all servers share. What it creates gets the root's mode, and its owner and group where the caller may set them. */
 final class DirectoryStore implements ObjectStore {
     private static final String MODE_ATTRIBUTE = "unix:mode";
     private static final int DIRECTORY_MODE_MASK = 02777;
@@ -78,7 +79,7 @@ final class DirectoryStore implements ObjectStore {
         createDirectory(directory);
         Path temporaryPath = Files.createTempFile(directory, TEMPORARY_PREFIX, ".tmp");
         try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.WRITE)) {
-            copyRootMode(temporaryPath, FILE_MODE_MASK);
+            copyRootAccess(temporaryPath, FILE_MODE_MASK);
             contents.writeTo(Channels.newOutputStream(channel));
             channel.force(true);
             committer.commitFile(temporaryPath, path);
@@ -180,14 +181,24 @@ final class DirectoryStore implements ObjectStore {
         Path parent = Objects.requireNonNull(directory.getParent());
         createDirectory(parent);
         try {
-            copyRootMode(Files.createDirectory(directory), DIRECTORY_MODE_MASK);
+            copyRootAccess(Files.createDirectory(directory), DIRECTORY_MODE_MASK);
         } catch (FileAlreadyExistsException e) {
             // Another server has just created it.
         }
         DurableFiles.syncDirectory(parent);
     }
 
-    private void copyRootMode(Path path, int mask) throws IOException {
+    private void copyRootAccess(Path path, int mask) throws IOException {
+        try {
+            for (String attribute : List.of("unix:gid", "unix:uid")) {
+                Object id = Files.getAttribute(root, attribute);
+                if (!id.equals(Files.getAttribute(path, attribute))) {
+                    Files.setAttribute(path, attribute, id, LinkOption.NOFOLLOW_LINKS);
+                }
+            }
+        } catch (FileSystemException e) {
+            // Only the superuser may set another owner. Any other caller has access by the mode, as the owner then has.
+        }
         int mode = (int) Files.getAttribute(root, MODE_ATTRIBUTE) & mask;
         if (((int) Files.getAttribute(path, MODE_ATTRIBUTE) & mask) != mode) {
             Files.setAttribute(path, MODE_ATTRIBUTE, mode);

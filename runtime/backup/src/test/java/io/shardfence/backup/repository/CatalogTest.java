@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,13 +40,13 @@ class CatalogTest {
 
         for (int night = 0; night < 3; night++) {
             backups.addBackup(false);
-            assertThatThrownBy(() -> catalog.pruneBackups(2))
+            assertThatThrownBy(() -> catalog.pruneBackups(2, List.of()))
                     .hasMessageContaining(directory.relativize(corruptFile) + " is corrupt");
             backups.expectRows(intactId, List.of(intactId));
         }
 
         String fullId = backups.addBackup(true);
-        assertThat(catalog.pruneBackups(2)).hasSize(4);
+        assertThat(catalog.pruneBackups(2, List.of()).deletedIds()).hasSize(4);
         backups.expectRows(fullId, List.of(fullId));
     }
 
@@ -54,7 +56,8 @@ class CatalogTest {
         flipBit(findRowFile(backups.addBackup(true)));
         backups.addBackup(false);
 
-        assertThatThrownBy(() -> catalog.pruneBackups(1)).hasMessageContaining("no backup to keep is intact");
+        assertThatThrownBy(() -> catalog.pruneBackups(1, List.of()))
+                .hasMessageContaining("no backup to keep is intact");
         backups.expectRows(intactId, List.of(intactId));
     }
 
@@ -64,10 +67,11 @@ class CatalogTest {
         flipBit(findRowFile(backups.addBackup(true)));
         Files.write(directory.resolve("backups").resolve(intactId), new byte[0]);
 
-        assertThatThrownBy(() -> catalog.pruneBackups(1)).hasMessageContaining("no backup to keep is intact");
+        assertThatThrownBy(() -> catalog.pruneBackups(1, List.of()))
+                .hasMessageContaining("no backup to keep is intact");
 
         backups.addBackup(true);
-        assertThat(catalog.pruneBackups(1)).contains(intactId);
+        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).contains(intactId);
     }
 
     @Test
@@ -76,19 +80,110 @@ class CatalogTest {
         String pendingId = backups.uploadBackup(false).getManifest().getBackupId();
         flipBit(directory.resolve("pending").resolve(pendingId));
 
-        assertThatThrownBy(() -> catalog.pruneBackups(1)).hasMessageContaining("pending/" + pendingId);
+        assertThatThrownBy(() -> catalog.pruneBackups(1, List.of())).hasMessageContaining("pending/" + pendingId);
         assertThat(catalog.listBackupIds()).isEqualTo(ids);
 
         catalog.discardPending(pendingId);
-        catalog.pruneBackups(1);
+        catalog.pruneBackups(1, List.of());
         assertThat(directory.resolve("data").toFile().list()).containsExactly(ids.get(1));
+    }
+
+    @Test
+    void pruneKeepsTheNewestBackupsOfEachHistoryUntilTheyAreNamed() throws Exception {
+        List<String> lostIds = List.of(backups.addBackup(true), backups.addBackup(false));
+        List<String> newIds = List.of(beginHistory(), backups.addBackup(true));
+
+        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(lostIds.get(0), newIds.get(0));
+        assertThat(catalog.pruneBackups(1, List.of()).earlierHistoryIds()).containsExactly(lostIds.get(1));
+        backups.expectRows(lostIds.get(1), lostIds);
+
+        assertThatThrownBy(() -> catalog.pruneBackups(1, newIds)).isInstanceOf(IllegalArgumentException.class);
+        assertThat(catalog.pruneBackups(1, lostIds).deletedIds()).containsExactly(lostIds.get(1));
+        assertThat(directory.resolve("data").toFile().list()).containsExactly(newIds.get(1));
+        assertThat(directory.resolve("histories")).isEmptyDirectory();
+    }
+
+    @Test
+    void damageInAnEarlierHistoryKeepsItsIntactBackupAndBlocksNoPrune() throws Exception {
+        String intactId = backups.addBackup(true);
+        flipBit(findRowFile(backups.addBackup(true)));
+        String supersededId = beginHistory();
+        backups.addBackup(true);
+
+        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
+        backups.expectRows(intactId, List.of(intactId));
+    }
+
+    @Test
+    void pruneKeepsAndReportsAPinnedBackupUntilItIsNamed() throws Exception {
+        List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
+        RestorePin pin = new RestorePin(ids.get(1), "target.1");
+        assertThat(pin.writeFile(backups.repository, catalog.readManifest(null)))
+                .isTrue();
+        String newestId = backups.addBackup(true);
+
+        assertThat(catalog.pruneBackups(1, List.of()).pins()).containsExactly(pin);
+        backups.expectRows(pin.backupId(), ids);
+
+        assertThat(catalog.pruneBackups(1, List.of(pin.backupId())).pins()).isEmpty();
+        assertThat(directory.resolve("data").toFile().list()).containsExactly(newestId);
+    }
+
+    @Test
+    void pinBeforeAnyStoreCallOfAPruneEitherFailsOrKeepsTheFiles(@TempDir Path parent) throws Exception {
+        boolean manifestWasDeleted = false;
+        for (int callIndex = 0; ; callIndex++) {
+            Path root = parent.resolve("run-" + callIndex);
+            ModelBackups restorer = new ModelBackups(root);
+            BackupManifest manifest = restorer.catalog.readManifest(restorer.addBackup(true));
+            restorer.addBackup(true);
+            RestorePin pin = new RestorePin(manifest.getBackupId(), "target");
+            AtomicInteger remainingCallCount = new AtomicInteger(callIndex);
+            AtomicBoolean pinned = new AtomicBoolean();
+            ObjectStore store = ObjectStore.open(ModelBackups.createAccess(root));
+            ObjectStore racingStore = (ObjectStore) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                        if (remainingCallCount.getAndDecrement() == 0) {
+                            pinned.set(pin.writeFile(restorer.repository, manifest));
+                        }
+                        return method.invoke(store, arguments);
+                    });
+
+            new ModelBackups(racingStore, root).catalog.pruneBackups(1, List.of());
+            assertThat(remainingCallCount).hasNegativeValue();
+            if (!pinned.get()) {
+                break;
+            }
+            restorer.catalog.pruneBackups(1, List.of());
+
+            assertThat(pin.findManifest(restorer.repository)).contains(manifest);
+            FileCheck.checkLayers(restorer.repository, manifest.getLayersList());
+            manifestWasDeleted |= restorer.catalog.findManifest(pin.backupId()).isEmpty();
+        }
+        assertThat(manifestWasDeleted).isTrue();
+    }
+
+    @Test
+    void pinBelongsToTheOwnerOfTheRepository() throws Exception {
+        String id = backups.addBackup(true);
+        if (Files.getAttribute(directory, "unix:uid").equals(0)) {
+            Files.setAttribute(directory, "unix:uid", 1234);
+            Files.setAttribute(directory, "unix:gid", 5678);
+        }
+
+        new RestorePin(id, "target").writeFile(backups.repository, catalog.readManifest(id));
+
+        for (String name : List.of("restores", "restores/" + id + ".target")) {
+            assertThat(Files.readAttributes(directory.resolve(name), "unix:uid,gid"))
+                    .isEqualTo(Files.readAttributes(directory, "unix:uid,gid"));
+        }
     }
 
     @Test
     void discardingAStalePendingRecordKeepsTheLayerOnWhichAnotherBackupBuilds() throws Exception {
         PendingBackup stale = backups.uploadBackup(true);
         List<String> ids = List.of(backups.finishBackup(stale), backups.addBackup(false));
-        catalog.pruneBackups(1);
+        catalog.pruneBackups(1, List.of());
         catalog.writePending(stale);
 
         catalog.discardPending(ids.get(0));
@@ -133,6 +228,12 @@ class CatalogTest {
         ModelBackups slower = new ModelBackups(slowStore, root);
 
         slower.expectRows(ids.get(0), ids);
+    }
+
+    private String beginHistory() throws IOException, InterruptedException {
+        PendingBackup pending = backups.uploadBackup(true);
+        new Histories(backups.repository).beginHistory(pending.getManifest().getBackupId());
+        return backups.finishBackup(pending);
     }
 
     private Path findRowFile(String backupId) throws IOException {

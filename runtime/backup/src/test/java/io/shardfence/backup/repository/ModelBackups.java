@@ -20,7 +20,7 @@ import java.util.List;
 /** The backups of one shard with one chunk. Each uploads one row, whose key is the backup's id. */
 final class ModelBackups {
     final Catalog catalog;
-    private final Repository repository;
+    final Repository repository;
 
     ModelBackups(Path directory) throws IOException {
         this(ObjectStore.open(createAccess(directory)), directory);

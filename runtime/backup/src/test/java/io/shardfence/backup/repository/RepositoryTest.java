@@ -124,7 +124,7 @@ class RepositoryTest {
         catalog.writePending(pending.build());
         for (ShardCut cut : pending.getCutsList()) {
             uploadPart(id, cut, base.getLayersCount() > 0 && random.nextInt(4) > 0);
-            catalog.pruneBackups(2);
+            catalog.pruneBackups(2, List.of());
         }
         BackupManifest manifest = catalog.createManifest(pending.build());
         catalog.publishBackup(manifest);
