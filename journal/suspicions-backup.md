@@ -26,6 +26,8 @@ A model checked each on 0.6.0.
 | `node add --data-directory` accepts another node's directory | True for another spelling or a nested one, and now exit 2. Symbolic links on the node's host are not resolved. | Running: `MembershipCommandsTest` |
 | A replayed `node remove --wait` never returns once the name is used again | True. It now waits only while the node of that name is leaving. | Reading; `MembershipCommandsTest` checks the fix |
 | A token that is refused late gives `backup` exit 3, although the backup may exist | True, and now exit 75. It has no test. | Reading |
+| A reply without a topology renews the lease of an HTTP operation | True, although no way to get such a reply is known. It now ends the node's own lease, and still does not count as the removal of another node. | Reading; `BackupOperationLogTest` |
+| The cluster file's owner loses access when another user replaces it | True, also for its group and for the lock file, because only root can keep the owner. Both now get ACL entries, and the new group gains nothing. On a file system without ACLs the loss remains. | Running: `DurableFilesTest` |
 | `export --key-file` without `--repository` is ignored | True, and now exit 2, because it suggests an encrypted output. | Running: `RestoreSafetyTest` |
 
 ## Parallel snapshots

@@ -45,7 +45,7 @@ public final class DurableFiles {
         writeAndRename(path, text, true);
     }
 
-    /** Gives {@code target} the ACL and the mode of {@code source} plus {@code addedPermissions}, and its owner and group where the caller may. */
+    /** Gives {@code target} the ACL and the mode of {@code source} plus {@code addedPermissions}, and its owner and group, or else ACL entries for them. */
     public static void copyOwnerAndMode(Path source, Path target, Set<PosixFilePermission> addedPermissions)
             throws IOException {
         PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
@@ -67,7 +67,23 @@ public final class DurableFiles {
             view.setOwner(attributes.owner());
         } catch (FileSystemException e) {
             // Only root may set another owner, or a group of which the caller is not a member.
+            preserveAccess(source, target);
         }
+    }
+
+    /** Gives the owner and the group of {@code source} the access to {@code target} that they would have as its owner and group. */
+    private static void preserveAccess(Path source, Path target) throws IOException {
+        AclEntries entries = new AclEntries(PosixAcls.readAcl(target), (int) Files.getAttribute(target, "unix:mode"));
+        int formerUid = (int) Files.getAttribute(source, "unix:uid");
+        int formerGid = (int) Files.getAttribute(source, "unix:gid");
+        int newGid = (int) Files.getAttribute(target, "unix:gid");
+        if (formerUid != (int) Files.getAttribute(target, "unix:uid")) {
+            entries.addFormerOwner(formerUid);
+        }
+        if (formerGid != newGid) {
+            entries.changeGroup(formerGid, newGid);
+        }
+        PosixAcls.writeAclIfSupported(target, entries.encodeAcl());
     }
 
     private static void writeAndRename(Path path, String text, boolean secret) {

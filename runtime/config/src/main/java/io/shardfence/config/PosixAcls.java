@@ -53,4 +53,15 @@ final class PosixAcls {
             throw new IOException("cannot set the ACL of " + path + ": " + e.getMessage(), e);
         }
     }
+
+    /** As {@link #writeAcl}, but does nothing on a file system without ACLs. */
+    static void writeAclIfSupported(Path path, byte[] acl) throws IOException {
+        try {
+            writeAcl(path, acl);
+        } catch (IOException e) {
+            if (!(e.getCause() instanceof LastErrorException cause && cause.getErrorCode() == EOPNOTSUPP)) {
+                throw e;
+            }
+        }
+    }
 }

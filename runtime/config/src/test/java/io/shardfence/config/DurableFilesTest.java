@@ -2,7 +2,10 @@ package io.shardfence.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Platform;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -102,5 +105,50 @@ class DurableFilesTest {
         assertThat(PosixAcls.readAcl(path)).isEqualTo(acl);
         PosixAcls.writeAcl(path, new byte[0]);
         assertThat(PosixAcls.readAcl(path)).isEmpty();
+    }
+
+    /** Without root, every step runs as the same user. */
+    @Test
+    void formerOwnerAndGroupCanReadAFileThatAnotherUserReplaced() throws Exception {
+        Path path = directory.resolve("cluster.yaml");
+        Files.setAttribute(directory, "unix:mode", 0777);
+        callAsUser(1001, 1001, () -> Files.writeString(path, "old"));
+        // user::rw-, user:1002:r--, group::r--, mask::r--, other::---
+        PosixAcls.writeAcl(
+                path,
+                HexFormat.of()
+                        .parseHex("02000000" + "01000600ffffffff" + "02000400ea030000" + "04000400ffffffff"
+                                + "10000400ffffffff" + "20000000ffffffff"));
+        Callable<Boolean> isReadable = () -> {
+            try {
+                return !Files.readString(path).isEmpty();
+            } catch (AccessDeniedException e) {
+                return false;
+            }
+        };
+        // Other users may be unable to read the class files.
+        DurableFiles.replaceFile(path, "old");
+        assertThat(new AclEntries(new byte[0], 0).encodeAcl()).isNotEmpty();
+        boolean newGroupCouldRead = callAsUser(1003, 1002, isReadable);
+
+        callAsUser(1002, 1002, Executors.callable(() -> DurableFiles.replaceFile(path, "new")));
+
+        assertThat(path).hasContent("new");
+        assertThat(callAsUser(1001, 1003, isReadable)).isTrue();
+        assertThat(callAsUser(1003, 1001, isReadable)).isTrue();
+        assertThat(callAsUser(1003, 1002, isReadable)).isEqualTo(newGroupCouldRead);
+    }
+
+    /** The file system ids apply only to the calling thread. */
+    private static <T> T callAsUser(int uid, int gid, Callable<T> call) throws Exception {
+        NativeLibrary libc = NativeLibrary.getInstance(Platform.C_LIBRARY_NAME);
+        int previousGid = libc.getFunction("setfsgid").invokeInt(new Object[] {gid});
+        int previousUid = libc.getFunction("setfsuid").invokeInt(new Object[] {uid});
+        try {
+            return call.call();
+        } finally {
+            libc.getFunction("setfsuid").invokeInt(new Object[] {previousUid});
+            libc.getFunction("setfsgid").invokeInt(new Object[] {previousGid});
+        }
     }
 }

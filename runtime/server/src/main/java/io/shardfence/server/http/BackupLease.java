@@ -37,7 +37,7 @@ final class BackupLease {
                 output.flush();
                 TimeUnit.NANOSECONDS.sleep(startNs + RENEWAL_INTERVAL.toNanos() - System.nanoTime());
             }
-            LOG.warn("ending a backup operation, because this node has left the cluster");
+            LOG.warn("ending a backup operation, because the coordinators do not confirm this node as a member");
         } catch (IOException | InterruptedException e) {
             // The child has exited.
         } catch (Exception e) {

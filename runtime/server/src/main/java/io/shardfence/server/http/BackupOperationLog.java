@@ -142,16 +142,17 @@ final class BackupOperationLog {
         });
     }
 
-    /** Completes with whether this node is still a member. Any thread may call it. */
+    /** Completes with whether the leader confirms that this node is a member. Any thread may call it. */
     CompletableFuture<Boolean> checkOwnMembership() {
-        return CompletableFuture.completedFuture(nodeId).thenComposeAsync(this::checkMembership, eventLoop);
+        return CompletableFuture.completedFuture(nodeId)
+                .thenComposeAsync(id -> checkMembership(id, /* resultOnError= */ false), eventLoop);
     }
 
     private CompletableFuture<Boolean> mayBeRunningOn(int runningNode) {
         if (runningNode == nodeId) {
             return CompletableFuture.completedFuture(false);
         }
-        return checkMembership(runningNode)
+        return checkMembership(runningNode, /* resultOnError= */ true)
                 .thenApply(isMember -> isMember
                         || clockMs.getAsLong()
                                         - removalTimesMs.computeIfAbsent(runningNode, unused -> clockMs.getAsLong())
@@ -159,12 +160,13 @@ final class BackupOperationLog {
     }
 
     /** Asks the leader, because a cached topology may predate the addition or the removal of {@code checkedNode}. */
-    private CompletableFuture<Boolean> checkMembership(int checkedNode) {
+    private CompletableFuture<Boolean> checkMembership(int checkedNode, boolean resultOnError) {
         AdminRequest.Builder query = AdminRequest.newBuilder();
         query.getTopologyBuilder().setLinearizable(true);
         return outbox.sendUntilAnswered(query.build())
                 .thenApply(reply -> !reply.hasTopology()
-                        || reply.getTopology().getNodesList().stream().anyMatch(node -> node.getId() == checkedNode));
+                        ? resultOnError
+                        : reply.getTopology().getNodesList().stream().anyMatch(node -> node.getId() == checkedNode));
     }
 
     /** Completes with {@code response}, unless another one was recorded first. */

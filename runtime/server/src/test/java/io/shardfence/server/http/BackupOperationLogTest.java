@@ -25,6 +25,7 @@ class BackupOperationLogTest {
     private final FakeNode newNode = new FakeNode(2);
     private List<Integer> memberIds = List.of(1, 2);
     private long nowMs;
+    private boolean refusesTopology;
 
     @Test
     void staleTopologyDoesNotEndTheOperationOfANewNode() {
@@ -54,6 +55,17 @@ class BackupOperationLogTest {
         commandResult.complete(SUCCESS);
 
         assertThat(status).isCompletedWithValue(409);
+    }
+
+    @Test
+    void refusedTopologyQueryNeitherRenewsALeaseNorEndsTheOperationOfAnotherNode() {
+        assertThat(newNode.requestImport()).isNotDone();
+        refusesTopology = true;
+
+        assertThat(newNode.log.checkOwnMembership()).isCompletedWithValue(false);
+        assertThat(oldNode.requestImport()).isCompletedWithValue(503);
+        nowMs = BackupLease.REMOVAL_DELAY.toMillis();
+        assertThat(oldNode.requestImport()).isCompletedWithValue(503);
     }
 
     @Test
@@ -95,7 +107,9 @@ class BackupOperationLogTest {
 
     private AdminReply createReply(AdminRequest request) {
         AdminReply.Builder reply = AdminReply.newBuilder();
-        if (request.hasTopology()) {
+        if (request.hasTopology() && refusesTopology) {
+            return reply.setError(Outcomes.createRejected("refused")).build();
+        } else if (request.hasTopology()) {
             for (int id : request.getTopology().getLinearizable() ? memberIds : List.of(1)) {
                 reply.getTopologyBuilder().addNodesBuilder().setId(id);
             }
