@@ -10,6 +10,7 @@ import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.cli.support.ClusterFileLock;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.DurableFiles;
 import io.shardfence.config.NodeEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,6 +90,38 @@ class MembershipCommandsTest {
         waitUntilRemoved("server-1");
         assertThat(cluster.getLocalCluster().getClusterFile().getNode("new").getPorts())
                 .isEqualTo(server.getPorts());
+    }
+
+    @Test
+    void addressOfAStoppedServerCannotBeTakenWhileAShardNeedsIt() {
+        ClusterFile file = cluster.getLocalCluster().getClusterFile();
+        List<String> names = List.of("server-1", "server-2");
+        names.forEach(cluster::killNode);
+        names.forEach(name -> waitUntilListed(name, "down"));
+
+        CliResult result = runAtAddress(file.getNode("server-1"), "node", "replace", "server-1", "new");
+
+        assertThat(result.expectExitCode(2).err()).contains("server-1, without which shard 0 has no quorum");
+        assertThat(cluster.getLocalCluster().getClusterFile()).isEqualTo(file);
+        assertThat(listNodes()).doesNotContain("new");
+    }
+
+    @Test
+    void clusterThatIsRecreatedFromItsFileOmitsTheLeavingNodes() throws IOException {
+        cluster.runJson(0, "node", "replace", "server-1", "server-4");
+        cluster.getLocalCluster().killNodes();
+        cluster.getLocalCluster()
+                .getClusterFile()
+                .withLeavingNode("coordinator-1")
+                .save();
+        DurableFiles.deleteDirectory(cluster.getDirectory().resolve("data"));
+        Files.createFile(cluster.getDirectory().resolve("bootstrap-pending"));
+
+        LocalCluster.startCluster(cluster.getDirectory(), LocalClusterOptions.DEFAULT);
+
+        assertThat(listNodes())
+                .containsExactlyInAnyOrder("coordinator-2", "coordinator-3", "server-2", "server-3", "server-4");
+        assertThat(cluster.getAdmin().getShards().getShardsList()).allMatch(shard -> shard.getReplicasCount() == 3);
     }
 
     @Test

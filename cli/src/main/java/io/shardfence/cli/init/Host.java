@@ -1,5 +1,6 @@
 package io.shardfence.cli.init;
 
+import io.shardfence.coordinator.state.FailureDomain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,9 +37,9 @@ record Host(String name, String zone) {
     }
 
     private static void requireOneSpelling(String kind, List<String> names) {
-        Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, String> spellings = new TreeMap<>();
         for (String name : names) {
-            String first = spellings.putIfAbsent(name.replaceFirst("\\.$", ""), name);
+            String first = spellings.putIfAbsent(FailureDomain.normalizeName(name), name);
             if (first != null && !first.equals(name)) {
                 throw new IllegalArgumentException("the " + kind + " '" + first + "' and '" + name
                         + "' differ only in case or a final dot; use one spelling");

@@ -33,7 +33,8 @@ abstract class ChangeNodeCommand extends ChangeCommand {
         }
     }
 
-    private int changeMembership(AdminClient admin, ClusterFile file, String removedName) throws IOException {
+    private int changeMembership(AdminClient admin, ClusterFile file, String removedName)
+            throws IOException, InterruptedException {
         String id = findId();
         NodeInfo recorded = id == null || getAddedName().isEmpty() ? null : RecordedNodes.findAddedNode(admin, id);
         List<String> removedNames = findRemovedNodes(admin, file);
@@ -65,16 +66,13 @@ abstract class ChangeNodeCommand extends ChangeCommand {
                 reply, () -> describeChange(member, removedName) + describeJob(file, removedName, reply.getId()));
     }
 
-    /** Refuses an entry that {@code file} could not hold, or only by dropping a running node, which then could not restart. */
-    static void validateAddedNode(AdminClient admin, ClusterFile file, NodeEntry added, String removedName) {
+    /** Refuses an entry that {@code file} could not hold, or only by dropping a node that must be able to restart. */
+    final void validateAddedNode(AdminClient admin, ClusterFile file, NodeEntry added, String removedName)
+            throws InterruptedException {
         ClusterFile changedFile = ClusterFileEdits.applyChange(file, added, removedName);
         for (NodeEntry node : file.nodes()) {
-            if (ClusterFileEdits.findNode(changedFile, node.name()) == null
-                    && node.isMemberOf(admin.getShards().getNodesList().stream()
-                            .filter(NodeSummary::getAlive)
-                            .toList())) {
-                throw new IllegalArgumentException(added.name() + " cannot take the address of " + node.name()
-                        + ", which is up; give " + added.name() + " another host or other ports");
+            if (ClusterFileEdits.findNode(changedFile, node.name()) == null) {
+                AddressReuse.requireUnneededNode(admin, node, added.name(), getTimeout());
             }
         }
         ClusterFileEdits.requireOwnDirectory(changedFile, added);

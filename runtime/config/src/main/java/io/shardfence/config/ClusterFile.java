@@ -129,6 +129,13 @@ public record ClusterFile(
         return withNodes(newNodes);
     }
 
+    /** Returns the file from which a new cluster is created. A leaving node may have been shut down for good. */
+    public ClusterFile withoutLeavingNodes() {
+        return withNodes(nodes.stream()
+                .filter(node -> !leavingNames.contains(node.name()))
+                .toList());
+    }
+
     public ClusterSpec toSpec() {
         return ClusterSpecs.createSpec(this);
     }

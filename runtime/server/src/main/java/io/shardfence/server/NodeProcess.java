@@ -78,7 +78,8 @@ public final class NodeProcess {
         this.onFormed = onFormed;
         this.file = file;
         this.node = node;
-        this.bootstrap = bootstrap;
+        // The other founders do not count a leaving node.
+        this.bootstrap = bootstrap && !file.leavingNames().contains(node.name());
     }
 
     /**
@@ -214,7 +215,7 @@ public final class NodeProcess {
                 env,
                 logStore,
                 stateStore,
-                spec,
+                bootstrap ? file.withoutLeavingNodes().toSpec() : spec,
                 bootstrap && !replacement.hasKeptStores(),
                 CoordinatorRules.DEFAULT,
                 RaftOptions.DEFAULT);

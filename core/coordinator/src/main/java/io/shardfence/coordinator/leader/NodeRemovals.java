@@ -47,6 +47,7 @@ final class NodeRemovals {
                         context, context.state().getTopology())
                 .lost();
         CoordinatorAction.Builder action = CoordinatorAction.newBuilder()
+                .setRequiresOneSpelling(true)
                 .addAllSilentServers(lostServers)
                 .setRemovalProgress(JobProgress.newBuilder()
                         .setReplicasTotal(shards.size())

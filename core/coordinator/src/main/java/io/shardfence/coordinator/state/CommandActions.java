@@ -69,7 +69,8 @@ public final class CommandActions {
             case START -> action.setStart(normalized);
             case RESHARD, DRAIN ->
                 action.setBeginJob(normalized).setRejectsAbsentTarget(true).setReservesRules(true);
-            case ABORT -> action.setAbort(normalized);
+            case ABORT -> action.setAbort(normalized).setAlwaysKeepsServer(true);
+            case CHANGE_NODE -> action.setConfigure(normalized).setRequiresOneSpelling(true);
             default -> action.setConfigure(normalized);
         }
         return action.build();
@@ -204,7 +205,7 @@ public final class CommandActions {
             case STOP -> state.holds.stop(command);
             case START -> state.holds.start(command);
             case RESHARD, DRAIN -> state.jobActions.beginJob(command, action);
-            case ABORT -> state.jobActions.abort(command);
+            case ABORT -> state.jobActions.abort(command, action);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
             case UPDATE_SETTINGS -> state.updateSettings(command.getUpdateSettings(), command.getKeepWindows());
             case REMOVE_RULE ->

@@ -13,6 +13,11 @@ public enum FailureDomain {
     ZONE,
     HOST;
 
+    /** Returns what all spellings of the host or zone {@code name} share. */
+    public static String normalizeName(String name) {
+        return name.replaceFirst("\\.$", "").toLowerCase(Locale.ROOT);
+    }
+
     public String getName(NodeInfo node) {
         return this == ZONE ? node.getZone() : node.getHost();
     }

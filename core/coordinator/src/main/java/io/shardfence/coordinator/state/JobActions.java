@@ -91,7 +91,7 @@ final class JobActions {
 
     /** Returns the outcome, or null while the abort drains. */
     @Nullable
-    Outcome abort(Command command) {
+    Outcome abort(Command command, CoordinatorAction action) {
         String id = command.getAbort().getJob();
         Job job = state.jobs.findJob(id);
         if (job == null) {
@@ -109,7 +109,7 @@ final class JobActions {
         }
         boolean endsJob = context.rules.endsJobOnAbort(context.timeUs - context.termStartTimeUs);
         Outcome.Builder outcome =
-                Outcomes.createOk().setMovesAborted(active != null && endsJob ? endAsAborted(active) : 0);
+                Outcomes.createOk().setMovesAborted(active != null && endsJob ? endAsAborted(active, action) : 0);
         NodeInfo keptNode = job.hasNode() ? state.membership.findNode(job.getNode()) : null;
         if (keptNode != null && !keptNode.getLeaving()) {
             outcome.setNodeId(keptNode.getId());
@@ -221,13 +221,13 @@ final class JobActions {
         return true;
     }
 
-    private int endAsAborted(ActiveJob job) {
+    private int endAsAborted(ActiveJob job, CoordinatorAction action) {
         int abortedCount = state.moves.abortMoves(belongsTo(job.getId()));
         context.hitProbeIf(abortedCount > 0, CoordinatorProbe.ABORT_ENDS_OPEN_MOVES);
         if (job.isDrain()) {
             state.membership.setStatus(job.getShard(), ShardStatus.SHARD_STATUS_ACTIVE);
         } else if (job.isNodeRemoval()) {
-            state.nodes.cancelRemoval(job);
+            state.nodes.cancelRemoval(job, action.getAlwaysKeepsServer());
         } else {
             List.copyOf(state.copies.getJobCopies(job.getId())).forEach(state.copies::remove);
         }

@@ -42,6 +42,12 @@ public final class NodeActions {
      * {@code action} has what only the leader knows of the servers.
      */
     public Outcome planChange(ChangeNodeCommand change, CoordinatorAction action, Topology.Builder next) {
+        if (action.getRequiresOneSpelling() && change.hasNode()) {
+            Outcome refusal = NodeChanges.findSecondSpelling(next.getNodesList(), change.getNode());
+            if (refusal != null) {
+                return refusal;
+            }
+        }
         Outcome outcome = state.membership.planNodeChange(change, next);
         NodeInfo server = findRemovedServer(change, action);
         if (outcome.getStatus() != OutcomeStatus.OUTCOME_STATUS_OK || server == null || change.getForce()) {
@@ -95,8 +101,8 @@ public final class NodeActions {
         return true;
     }
 
-    /** Keeps the server of the {@code aborted} job, unless its replacement has taken its address. */
-    void cancelRemoval(ActiveJob aborted) {
+    /** Keeps the server of the {@code aborted} job. {@code alwaysKeepsServer} is false only in the log of an earlier release. */
+    void cancelRemoval(ActiveJob aborted, boolean alwaysKeepsServer) {
         NodeInfo server = Objects.requireNonNull(state.membership.findNode(aborted.job.getNode()));
         state.jobs.listRemovals(server.getName()).stream()
                 .filter(job -> !job.getId().equals(aborted.getId()))
@@ -104,7 +110,7 @@ public final class NodeActions {
         List<NodeInfo> otherNodes = state.getTopology().getNodesList().stream()
                 .filter(node -> node.getId() != server.getId())
                 .toList();
-        if (NodeChanges.findConflict(otherNodes, server) == null) {
+        if (alwaysKeepsServer || NodeChanges.findConflict(otherNodes, server) == null) {
             state.membership.updateNode(server.toBuilder().setLeaving(false));
         }
     }

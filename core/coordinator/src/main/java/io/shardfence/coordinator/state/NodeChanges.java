@@ -47,6 +47,22 @@ final class NodeChanges {
         return null;
     }
 
+    /** Two spellings of one host or zone would count as separate failure domains. */
+    static @Nullable Outcome findSecondSpelling(List<NodeInfo> nodes, NodeInfo added) {
+        for (FailureDomain kind : FailureDomain.values()) {
+            String addedName = kind.getName(added);
+            List<String> spellings = nodes.stream()
+                    .map(kind::getName)
+                    .filter(name -> FailureDomain.normalizeName(name).equals(FailureDomain.normalizeName(addedName)))
+                    .toList();
+            if (!spellings.isEmpty() && !spellings.contains(addedName)) {
+                return Outcomes.createRejected("'" + addedName + "' differs from the cluster's '" + spellings.get(0)
+                        + "' only in case or a final dot; use that spelling");
+            }
+        }
+        return null;
+    }
+
     static @Nullable Outcome checkNodeCounts(Topology next, int replicaCount) {
         int serverCount = Membership.getMembers(next, NodeRole.NODE_ROLE_SERVER).size();
         int coordinatorCount =

@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardInfo;
@@ -172,6 +173,40 @@ class NodeRemovalTest {
 
         assertServerIsKept(cluster, JobState.JOB_STATE_ABORTED);
         cluster.waitUntilBalanced();
+    }
+
+    @Test
+    void abortKeepsAServerWhoseFormerAddressItsReplacementHasTaken() {
+        CoordinatorCluster cluster = createCluster(4, 4, 1, 0.3);
+        cluster.runSuccessfully(Commands.createStop("stop"));
+        NodeInfo.Builder successor =
+                Specs.createNode(8, NodeRole.NODE_ROLE_SERVER).toBuilder().setHost("host-4");
+        cluster.runSuccessfully(
+                Commands.createNodeChange("remove", createRemoval().setNode(successor)));
+
+        cluster.runSuccessfully(Commands.createAbort("abort", "remove"));
+
+        assertServerIsKept(cluster, JobState.JOB_STATE_ABORTED);
+    }
+
+    @Test
+    void secondSpellingOfAHostOrZoneIsRejected() {
+        CoordinatorCluster cluster = createCluster(5, 4, 3, 0.3);
+        NodeInfo node = Specs.createNode(9, NodeRole.NODE_ROLE_SERVER).toBuilder()
+                .setZone("zone-1")
+                .build();
+
+        for (NodeInfo.Builder added :
+                List.of(node.toBuilder().setZone("Zone-1"), node.toBuilder().setHost("host-4."))) {
+            assertThat(cluster.runCommand(Commands.createNodeChange(
+                                    added.getZone(),
+                                    ChangeNodeCommand.newBuilder().setNode(added)))
+                            .getOutcome()
+                            .getReason())
+                    .contains("only in case or a final dot");
+        }
+        cluster.runSuccessfully(
+                Commands.createNodeChange("add", ChangeNodeCommand.newBuilder().setNode(node)));
     }
 
     @Test
