@@ -11,8 +11,11 @@
 which the token's proof already tolerates. Agreeing to the plain revocation would have been simpler, but voids the token, and with it the restart of that server beside a dead one.
 
 **The opposite case**, which a model attacking this fix found: one survivor misses the server's restart, and keeps its used token. After the server's death it blocked the revocation with a proof that nobody could activate.
-A recovery request now names the token of that start, and the survivors tell each other that it is obsolete. If the only survivor that saw the start restarts before that, the knowledge is lost, and the group waits as it would after two close crashes.
+The first fix had the survivors tell each other the token of the last start that they saw. That failed if the only such survivor restarted, if both missed the start, and, as a model checking histories found, if one missed two starts.
+Only the coordinator learns of every use of a token. So a survivor now asks it once a second for as long as it keeps one, and the exchange between survivors is deleted. A wrong answer costs only availability, because any revocation is safe.
 
-**Cost.** None measured. The model has no presumptions of death, so it is unchanged.
+That also lets a survivor take the token from its stored proof after a restart. Before, two restarted survivors revoked a cleanly stopped server, which then could not replace one that died.
 
-**Tests.** `RestartBesideDeadVoterTest.leaderThatMissedAShutdownLearnsItsTokenFromTheFollower`, `survivorThatMissedARestartLearnsThatTheTokenIsObsolete` and `voterThatShutsDownWithoutATokenIsRevoked`.
+**Cost.** While a server is shut down, each of its peers sends one small message a second to each coordinator. The model has no presumptions of death, so it is unchanged.
+
+**Tests.** `UsedTokenTest`, `RestartBesideDeadVoterTest.leaderThatMissedAShutdownLearnsItsTokenFromTheFollower`, `survivorThatMissedARestartLearnsThatTheTokenIsObsolete` and `voterThatShutsDownWithoutATokenIsRevoked`.

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator;
 
+import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.leader.OperationRates;
 import io.shardfence.coordinator.monitor.HealthProber;
@@ -179,12 +180,7 @@ public final class CoordinatorNode implements Endpoint {
                 prober.onReply(
                         message.getHealthProbeReply().getRoundId(),
                         message.getHealthProbeReply().getHealth());
-            case TOKEN_REDEMPTION -> {
-                Leader leader = getLeader();
-                if (leader != null) {
-                    leader.redeemToken(peer, message.getTokenRedemption());
-                }
-            }
+            case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case RELAY -> onRelay(peer, message.getRelay());
             default -> {}
         }
@@ -200,6 +196,18 @@ public final class CoordinatorNode implements Endpoint {
             if (leader != null) {
                 leader.onDisconnect(peer);
             }
+        }
+    }
+
+    private void onTokenRedemption(int peer, TokenRedemption redemption) {
+        Leader leader = getLeader();
+        ClusterState state = machine == null ? null : machine.getState();
+        if (redemption.getQuery()) {
+            if (state != null && state.getTokenRedemptions().isUsedByAnotherStart(redemption)) {
+                env.network().send(peer, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(redemption.toBuilder().setGranted(false)).build());
+            }
+        } else if (leader != null) {
+            leader.redeemToken(peer, redemption);
         }
     }
 

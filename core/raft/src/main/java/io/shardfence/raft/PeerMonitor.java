@@ -29,7 +29,6 @@ final class PeerMonitor {
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
     private List<Integer> suspectedPeers = List.of();
     private boolean membersChanged;
-    private boolean sealing;
     private boolean ownDiskNearlyFull;
 
     PeerMonitor(HostContext host) {
@@ -49,11 +48,6 @@ final class PeerMonitor {
         Peer peer = getPeer(node);
         return peer.lastDisconnectMs - Math.max(peer.refusingSinceMs, peer.lastHeardMs) >= DEAD_AFTER_REFUSING_MS
                 || host.getNowMs() - peer.lastHeardMs >= DEAD_AFTER_SILENCE_MS;
-    }
-
-    /** Returns whether the last heartbeat of {@code node} announced a clean shutdown. */
-    boolean isSealed(int node) {
-        return getPeer(node).sealed;
     }
 
     /** Returns for how long {@code node} has been alive and willing to lead, or -1 if it is not. */
@@ -170,11 +164,6 @@ final class PeerMonitor {
         }
     }
 
-    void sendLastHeartbeats() {
-        sealing = true;
-        peers.values().forEach(peer -> sendHeartbeat(peer, false));
-    }
-
     private long getTimeoutMs(Peer peer) {
         return switch (host.options.failureDetection()) {
             case FIXED -> host.getFailureTimeoutMs();
@@ -196,7 +185,6 @@ final class PeerMonitor {
         if (heartbeat.getProbe()) {
             sendHeartbeat(peer, false);
         }
-        peer.sealed = heartbeat.getSealed();
         peer.uptimeMs = heartbeat.getUptimeMs();
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
@@ -213,7 +201,6 @@ final class PeerMonitor {
                 .setSendTimeMs(schedulerMs)
                 .setWallTimeUs(host.scheduler.getWallTimeUs())
                 .setProbe(isProbe)
-                .setSealed(sealing)
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
@@ -272,7 +259,6 @@ final class PeerMonitor {
         List<Integer> suspectedPeers = List.of();
         long uptimeMs;
         long wallClockOffsetUs;
-        boolean sealed;
         long refusingSinceMs;
         long lastDisconnectMs;
         long lastHeardMs;

@@ -115,6 +115,7 @@ final class RaftGroup implements Replica {
     }
 
     void start() {
+        revocation.start();
         recovery.start();
         applier.start();
         snapshotReceiver.start();

@@ -367,7 +367,6 @@ public final class RaftHost {
     public void sealReplicas(Runnable onDurable) {
         long token = host.environment.random().nextLong() | 1;
         copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
-        host.peers.sendLastHeartbeats();
         host.outbox.flush();
         host.sealed = true;
         host.logStore.sync(onDurable);

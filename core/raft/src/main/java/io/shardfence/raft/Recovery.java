@@ -277,7 +277,6 @@ final class Recovery {
 
     void onRequest(int peer, RaftRecoveryRequest request) {
         group.keptCommits.onRequest(peer, request);
-        group.revocation.onPeerStart(peer, request.getShutdownToken());
         if (request.getEmptyDisk()) {
             emptyDiskRequestTimesMs.put(peer, host.getNowMs());
         } else {
@@ -385,8 +384,7 @@ final class Recovery {
         nodes.removeAll(List.of(0, host.nodeId));
         RaftRecoveryRequest.Builder request = RaftRecoveryRequest.newBuilder()
                 .setRequestId(requestId)
-                .setEmptyDisk(!group.state.initialized)
-                .setShutdownToken(storedToken);
+                .setEmptyDisk(!group.state.initialized);
         group.keptCommits.addOwnCommit(request);
         group.conflicts.addEntries(request);
         for (int node : nodes) {

@@ -29,9 +29,6 @@ final class Revocation {
     private final RaftGroup group;
     private final HostContext host;
     private final Map<Integer, Shutdown> shutdownsByNode = new TreeMap<>();
-    /** The token with which each peer last started. The other survivor may have missed that start. */
-    private final Map<Integer, Long> obsoleteTokensByNode = new TreeMap<>();
-
     /** The peer has acknowledged no entry of this replica after {@code lastIndex}, not even in a delayed message. */
     private record Shutdown(RaftRevocation request, long lastIndex) {}
 
@@ -40,8 +37,21 @@ final class Revocation {
         this.host = host;
     }
 
+    /** The stored proof equals a late delivery of its token's announcement. */
+    void start() {
+        RaftRevocation proof = group.state.revocation;
+        if (proof.getShutdownToken() != 0) {
+            shutdownsByNode.put(
+                    proof.getNode(), new Shutdown(proof.toBuilder().clearMembershipIndex().build(), group.log.getLastIndex()));
+        }
+    }
+
     /** The leader asks the other survivor to revoke, or repeats the proof in case that one lacks it. */
     void onAudit() {
+        // Only the coordinator learns of every start that uses a token.
+        shutdownsByNode.entrySet().removeIf(entry -> !group.getVoters().contains(entry.getKey())
+                || findCurrentShutdown(entry.getKey()) == null
+                || host.tokens.checkTokenUsed(entry.getValue().request().getShutdownToken()));
         if (!canIssueProof()) {
             return;
         }
@@ -64,55 +74,24 @@ final class Revocation {
         shutdownsByNode.put(peer, new Shutdown(request, group.log.getLastIndex()));
     }
 
-    /** A replica asks for recovery answers after every start, which may use up its token. */
-    void onPeerStart(int peer, long token) {
-        shutdownsByNode.remove(peer);
-        obsoleteTokensByNode.put(peer, token);
-    }
-
-    private void discardObsoleteShutdown(RaftRevocation message) {
-        shutdownsByNode.computeIfPresent(
-                message.getNode(),
-                (node, known) -> known.request().getShutdownToken() == message.getObsoleteToken() ? null : known);
-    }
-
-    private boolean hasObsoleteToken(RaftRevocation message) {
-        return message.getShutdownToken() != 0
-                && message.getShutdownToken() == obsoleteTokensByNode.getOrDefault(message.getNode(), 0L);
-    }
-
-    private RaftRevocation createPlainRequest(int node) {
-        return RaftRevocation.newBuilder()
-                .setNode(node)
-                .setObsoleteToken(obsoleteTokensByNode.getOrDefault(node, 0L))
-                .build();
-    }
-
     /** Returns null unless {@code node} has left a token for this group. A replica that had not recovered leaves none. */
     private @Nullable Shutdown findCurrentShutdown(int node) {
         Shutdown shutdown = shutdownsByNode.get(node);
-        return shutdown != null
-                        && host.peers.isSealed(node)
-                        && shutdown.request().getIncarnation() == group.state.incarnations.get(node)
-                ? shutdown
-                : null;
+        return shutdown != null && shutdown.request().getIncarnation() == group.state.incarnations.get(node) ? shutdown : null;
     }
 
     private @Nullable RaftRevocation createRequest(int node) {
-        if (host.peers.isPresumedDead(node) && findCurrentShutdown(node) == null) {
-            return createPlainRequest(node);
+        Shutdown shutdown = findCurrentShutdown(node);
+        if (shutdown != null) {
+            return host.peers.isAlive(node) ? null : shutdown.request();
         }
-        Shutdown shutdown = shutdownsByNode.get(node);
-        return shutdown == null || host.peers.isAlive(node) ? null : shutdown.request();
+        return host.peers.isPresumedDead(node) ? RaftRevocation.newBuilder().setNode(node).build() : null;
     }
 
     void onRequest(int leader, RaftRevocation request) {
         int node = request.getNode();
-        discardObsoleteShutdown(request);
         Shutdown shutdown = findCurrentShutdown(node);
-        if (hasObsoleteToken(request)) {
-            sendReply(leader, createPlainRequest(node));
-        } else if (isInForce(request, group.log.memberships.getLatest())) {
+        if (isInForce(request, group.log.memberships.getLatest())) {
             saveProof(request);
         } else if (request.getShutdownToken() != 0) {
             // The reply shows that this replica has entered no later term with the vote of that node.
@@ -134,21 +113,14 @@ final class Revocation {
 
     /** Issues the proof, unless {@code peer} lacks an entry that the revoked voter may have helped to commit. */
     void onReply(Leader leader, int peer, RaftRevocation reply) {
-        discardObsoleteShutdown(reply);
-        if (reply.getObsoleteToken() != 0 || hasObsoleteToken(reply)) {
-            return;
-        }
         RaftMembership membership = group.log.memberships.getLatest();
         RaftRevocation proof = reply.toBuilder()
                 .setMembershipIndex(MembershipHistory.getOriginIndex(membership))
                 .build();
         Replicator replicator = leader.getReplicator(peer);
         if (reply.getShutdownToken() != 0 && findCurrentShutdown(reply.getNode()) == null) {
-            // This equals a late delivery of the announcement. A record of the same token keeps its earlier index.
-            shutdownsByNode.merge(
-                    reply.getNode(),
-                    new Shutdown(reply, group.log.getLastIndex()),
-                    (known, offered) -> known.request().equals(reply) ? known : offered);
+            // This equals a late delivery of the announcement.
+            shutdownsByNode.put(reply.getNode(), new Shutdown(reply, group.log.getLastIndex()));
         }
         Shutdown shutdown = shutdownsByNode.get(proof.getNode());
         long requiredIndex = group.state.commitIndex;

@@ -1,5 +1,8 @@
 package io.shardfence.raft;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.Set;
 import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.List;
@@ -15,19 +18,39 @@ public final class ShutdownTokens {
     private final RandomGenerator random;
     private final Map<Long, TokenRedemption> redemptions = new TreeMap<>();
 
+    /** Tokens of peers: those to ask about with the next requests, and those that a start has used. */
+    private final Set<Long> queriedTokens = new TreeSet<>();
+
+    private final Set<Long> usedTokens = new TreeSet<>();
+
     ShutdownTokens(RandomGenerator random) {
         this.random = random;
     }
 
-    /** Returns the requests that the caller must send to the coordinator, until it replies. */
-    public List<TokenRedemption> listRequests() {
-        return redemptions.values().stream()
-                .filter(redemption -> !redemption.hasGranted())
-                .toList();
+    /** Returns the requests that the caller must send to the coordinators. All but queries are repeated until their reply. */
+    public List<TokenRedemption> takeRequests() {
+        List<TokenRedemption> requests = Stream.concat(
+                redemptions.values().stream().filter(redemption -> !redemption.hasGranted()),
+                queriedTokens.stream().map(token -> createCancellation(token).setQuery(true).build())).toList();
+        queriedTokens.clear();
+        return requests;
     }
 
     public void onReply(TokenRedemption reply) {
-        redemptions.replace(reply.getToken(), reply.toBuilder().clearGranted().build(), reply);
+        if (reply.getQuery()) {
+            usedTokens.add(reply.getToken());
+        } else {
+            redemptions.replace(reply.getToken(), reply.toBuilder().clearGranted().build(), reply);
+        }
+    }
+
+    /** Returns whether a start is known to have used a peer's {@code token}, and otherwise asks. A cancellation is no use. */
+    boolean checkTokenUsed(long token) {
+        boolean isUsed = usedTokens.contains(token);
+        if (!isUsed) {
+            queriedTokens.add(token);
+        }
+        return isUsed;
     }
 
     void addStoredToken(long token) {
@@ -45,7 +68,7 @@ public final class ShutdownTokens {
     boolean cancelToken(long token) {
         redemptions.putIfAbsent(
                 token,
-                TokenRedemption.newBuilder().setToken(token).setStartId(token).build());
+                createCancellation(token).build());
         return getStatus(token) == DiskStatus.DISK_STATUS_TOKEN_GRANTED;
     }
 
@@ -57,5 +80,9 @@ public final class ShutdownTokens {
             return DiskStatus.DISK_STATUS_TOKEN_PENDING;
         }
         return redemption.getGranted() ? DiskStatus.DISK_STATUS_TOKEN_GRANTED : DiskStatus.DISK_STATUS_TOKEN_USED;
+    }
+
+    private static TokenRedemption.Builder createCancellation(long token) {
+        return TokenRedemption.newBuilder().setToken(token).setStartId(token);
     }
 }

@@ -169,11 +169,14 @@ final class TestCluster implements Tracer {
     /** Answers the node's requests as the coordinator does. */
     void redeemTokens(int id) {
         ShutdownTokens tokens = getNode(id).host.getShutdownTokens();
-        for (TokenRedemption request : tokens.listRequests()) {
-            long startId = startIdsByToken.computeIfAbsent(request.getToken(), token -> request.getStartId());
-            tokens.onReply(request.toBuilder()
-                    .setGranted(startId == request.getStartId())
-                    .build());
+        for (TokenRedemption request : tokens.takeRequests()) {
+            if (!request.getQuery()) {
+                startIdsByToken.putIfAbsent(request.getToken(), request.getStartId());
+            }
+            boolean granted = startIdsByToken.getOrDefault(request.getToken(), request.getStartId()) == request.getStartId();
+            if (!request.getQuery() || !granted) {
+                tokens.onReply(request.toBuilder().setGranted(granted).build());
+            }
         }
     }
 

@@ -429,7 +429,7 @@ public final class ServerNode implements Endpoint {
     private void sendHeartbeats() {
         transferControl.reportOpenMoves(getShardViews());
         List<String> savedFiles = server.savedRows().listFiles();
-        for (TokenRedemption request : raftHost.getShutdownTokens().listRequests()) {
+        for (TokenRedemption request : raftHost.getShutdownTokens().takeRequests()) {
             server.directory()
                     .getCoordinators()
                     .forEach(node -> server.send(

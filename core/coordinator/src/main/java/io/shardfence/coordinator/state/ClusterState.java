@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.state;
 
+import io.shardfence.protocol.TokenRedemptions;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
@@ -222,6 +223,10 @@ public final class ClusterState implements CoordinatorView {
         return Outcomes.createOk().build();
     }
 
+    public TokenRedemptions getTokenRedemptions() {
+        return new TokenRedemptions(context.store, token -> StoreKeys.SHUTDOWN_TOKEN.createKey(token));
+    }
+
     private ActionResult dispatchAction(CoordinatorAction action) {
         return switch (action.getKindCase()) {
             case INITIALIZE -> ActionResult.of(initializeCluster(action.getInitialize()));
@@ -231,7 +236,7 @@ public final class ClusterState implements CoordinatorView {
             case ABORT_MOVE -> ActionResult.of(moves.abortMove(action.getAbortMove()));
             case DROP_COPY -> ActionResult.of(moves.dropCopy(action.getDropCopy()));
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
-            case REDEEM_TOKEN -> ActionResult.of(TokenRedemptions.redeemToken(context.store, action.getRedeemToken()));
+            case REDEEM_TOKEN -> ActionResult.of(getTokenRedemptions().redeemToken(action.getRedeemToken()));
             case SPLIT -> ActionResult.of(splits.splitChunks(action.getSplit()));
             case RECORD_TIME -> ActionResult.of(holds.recordAges(action.getHoldAgesList()));
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
