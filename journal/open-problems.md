@@ -27,6 +27,7 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | Inserts can still [outrun a scan](bug-outrun-scan.md) that only `--server-rate` or the pacer limits, or whose leader keeps changing. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
+| Repair | A server that reaches some of its peers is [not repaired](bug-partition-1.md), even if one of its replicas reaches none. |
 | Repair | An idle hung disk shows only at its next write. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |

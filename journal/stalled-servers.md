@@ -19,4 +19,4 @@ A completely full disk counts too: it acknowledges nothing, and cannot log the d
 
 The simulator now excuses a replica change only if no usable server is left for it.
 
-**Not covered:** a server that hears the coordinators but no other server. An idle server's hung disk shows only at its next write.
+A server that [reaches no other server](bug-partition-1.md) counts too. **Not covered:** an idle server's hung disk shows only at its next write.

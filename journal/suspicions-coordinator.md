@@ -22,7 +22,7 @@ All by reading, unless a test is named.
 |---|---|
 | Moves were in flight for 182 s on one-core servers | Not reproduced; it needs those machines. A server sends its oldest copies first, so the age of an open move is its queue divided by the rate: at 9 MiB/s, 26 chunks of 64 MiB take over 180 s. That fits without a hang. [core-4](bug-core-4.md) was a real one in the same queue, but needs a reshard. The checker's limit is unchanged. |
 | Frozen chunks refuse requests without bound while the coordinators have no quorum | It cannot be fixed in this design. The donor cannot tell whether the commit is in the log and the recipient already serves, so a timeout would allow two owners. `guarantees.md` now lists it. The one run without faults, at a load average of 319, was [not reproduced](audit.md). |
-| A server that hears the coordinators but no other server is not repaired | True, and not attempted. It is the known issue partition-1, which `StalledServerTest` shows. Its shards show it as unreachable, and `health` fails. Only the coordinator could tell it from a survivor of dead peers, and once it had no replica nothing would show its fault, so it would be given replicas again. |
+| A server that hears the coordinators but no other server is not repaired | True, and [fixed](bug-partition-1.md). |
 | An idle server's hung disk is not repaired | It shows at the next write, and `health` writes to every group. |
 | The page showed a healthy removal as degraded, and a rebuild with more bytes than its total | Both were fixed before. `ReplicaStatusTest.removalOfAHealthyServerIsNeverAProblem` covers the first. `NodeRemovals` derives the bytes done from the total, and `RebuildText` stops at 99%. |
 | [stalls-4](bug-stalls-4.md) remains for a donor with one replica | Then both shards have one server, and rows have no other path. Relaying them through a third server would be a new protocol. The job names the pair. |

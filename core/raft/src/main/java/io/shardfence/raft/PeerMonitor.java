@@ -40,6 +40,17 @@ final class PeerMonitor {
         return node == host.nodeId || getPeer(node).alive;
     }
 
+    /** Returns whether this process and {@code node} hear each other. */
+    boolean isLinked(int node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.heard && peer.alive && !peer.suspectsThisNode;
+    }
+
+    /** Sends {@code node} a heartbeat that asks for its own, even if they share no group. */
+    void requestHeartbeats(int node) {
+        host.outbox.addHeartbeat(node, createHeartbeat(getPeer(node)).setSharesGroup(true).build());
+    }
+
     /** Returns whether the process of {@code node} seems to have ended. */
     boolean isPresumedDead(int node) {
         if (isAlive(node)) {
@@ -189,6 +200,7 @@ final class PeerMonitor {
         peer.declinesLeadership = heartbeat.getDeclinesLeadership();
         peer.diskNearlyFull = heartbeat.getDiskNearlyFull();
         peer.suspectedPeers = heartbeat.getSuspectedPeersList();
+        peer.suspectsThisNode = heartbeat.getSuspectsReceiver();
         peer.diskHung = heartbeat.getDiskHung();
         if (peer.declinesLeadership || peer.diskNearlyFull) {
             peer.eligibleSinceMs = nowMs;
@@ -196,11 +208,15 @@ final class PeerMonitor {
     }
 
     private void sendHeartbeat(Peer peer, boolean isProbe) {
+        host.outbox.addHeartbeat(peer.node, createHeartbeat(peer).setProbe(isProbe).build());
+    }
+
+    private RaftHeartbeat.Builder createHeartbeat(Peer peer) {
         long schedulerMs = host.scheduler.getNowMs();
         RaftHeartbeat.Builder heartbeat = RaftHeartbeat.newBuilder()
                 .setSendTimeMs(schedulerMs)
                 .setWallTimeUs(host.scheduler.getWallTimeUs())
-                .setProbe(isProbe)
+                .setSuspectsReceiver(!peer.alive)
                 .setUptimeMs(host.getUptimeMs())
                 .setSharesGroup(peer.sharesGroup)
                 .setDiskNearlyFull(ownDiskNearlyFull)
@@ -213,7 +229,7 @@ final class PeerMonitor {
             heartbeat.setEchoTimeMs(schedulerMs + peer.clockOffsetMs);
         }
         host.slowness.addLatencies(peer.node, heartbeat);
-        host.outbox.addHeartbeat(peer.node, heartbeat.build());
+        return heartbeat;
     }
 
     private void updateMembers() {
@@ -256,6 +272,7 @@ final class PeerMonitor {
         boolean declinesLeadership;
         boolean diskNearlyFull;
         boolean diskHung;
+        boolean suspectsThisNode;
         List<Integer> suspectedPeers = List.of();
         long uptimeMs;
         long wallClockOffsetUs;

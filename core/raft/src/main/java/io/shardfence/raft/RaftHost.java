@@ -40,6 +40,7 @@ public final class RaftHost {
 
     private final HostContext host;
     private final KeyValueStore nodeStore;
+    private final IsolationMonitor isolation;
     private final List<Integer> unsyncedRemovals = new ArrayList<>();
     private boolean started;
     private long tickCount;
@@ -52,6 +53,7 @@ public final class RaftHost {
             StateMachine.Factory machineFactory,
             RaftOptions options) {
         host = new HostContext(environment, logStore, stateStore, machineFactory, options);
+        isolation = new IsolationMonitor(host);
         nodeStore = new PrefixedStore(stateStore, StorageFormat.getNodePrefix());
     }
 
@@ -250,6 +252,11 @@ public final class RaftHost {
     /** Includes flushes, which are the only writes of a process without replicas. */
     public boolean isDiskHung() {
         return host.isDiskOrFlushHung();
+    }
+
+    /** Returns this server's peers if it has lost its links with all of them, or else nothing. Call it at least twice a second. */
+    public List<Integer> checkIsolation() {
+        return isolation.checkLinks();
     }
 
     public SlowResource getSlowResource() {

@@ -448,7 +448,7 @@ public final class ServerNode implements Endpoint {
                                 .map(RebuildStatus::getGroup)
                                 .toList())
                         .setStoreDamaged(raftHost.isStoreDamaged())
-                        .setStalled(isStalled())
+                        .setStalled(isStalled()).addAllUnlinkedPeers(raftHost.checkIsolation())
                         .setSlowResource(raftHost.getSlowResource())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))

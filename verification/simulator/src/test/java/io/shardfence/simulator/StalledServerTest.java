@@ -1,11 +1,12 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.Topology;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -84,8 +85,47 @@ class StalledServerTest {
 
         simulation.getScheduler().runFor(10 * repairTimeoutMs);
 
-        KnownBugs.expectFailure(
-                "partition-1", () -> assertThat(hasReplica(server)).isFalse());
+        assertThat(hasReplica(server)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void serverWithOneWayLinksGetsNoReplicaUntilTheyHeal(boolean canSend) {
+        SimulatedNode server = startCluster(10_000);
+        simulation.requireOutcome(Commands.createStart("start"), OUTCOME_STATUS_OK);
+        for (SimulatedNode peer : listServers()) {
+            if (peer != server) {
+                cluster.getNetwork().blockLink((canSend ? peer : server).getId(), (canSend ? server : peer).getId());
+            }
+        }
+
+        simulation.waitUntil("the server has no replica", () -> !hasReplica(server));
+        for (int second = 0; second < 120; second++) {
+            simulation.getScheduler().runFor(1_000);
+            assertThat(hasReplica(server)).isFalse();
+        }
+
+        cluster.getNetwork().unblockAllLinks();
+        simulation.waitUntil("the server has a replica", () -> hasReplica(server));
+    }
+
+    @Test
+    void noServerIsRepairedIfAllLinksBetweenServersAreCut() {
+        startCluster(10_000);
+        Topology topology = cluster.getTopology();
+        for (SimulatedNode server : listServers()) {
+            listServers().stream().filter(peer -> peer != server).forEach(peer -> cluster.getNetwork().blockLink(server.getId(), peer.getId()));
+        }
+
+        simulation.getScheduler().runFor(30_000);
+        cluster.getNetwork().unblockAllLinks();
+        simulation.getScheduler().runFor(10_000);
+
+        assertThat(cluster.getTopology().getShardsList()).isEqualTo(topology.getShardsList());
+    }
+
+    private List<SimulatedNode> listServers() {
+        return cluster.getMembers().stream().filter(node -> !node.isCoordinator()).toList();
     }
 
     /** Returns a server that has a replica. */

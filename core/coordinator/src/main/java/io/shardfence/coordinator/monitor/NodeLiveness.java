@@ -25,6 +25,9 @@ public final class NodeLiveness {
 
     private static final long MAX_HEARTBEAT_AGE_MS = 2_000;
 
+    /** One cut link does not show which of its ends has failed. */
+    private static final int MIN_UNLINKED_PEER_COUNT = 2;
+
     private final Scheduler scheduler;
     private final long startMs;
     private final Int2ObjectLinkedOpenHashMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
@@ -44,6 +47,7 @@ public final class NodeLiveness {
         long silentMs;
         long lastSteadyMs;
         boolean disconnected;
+        boolean stalled;
         /** This process has seen the node work, and so has timed all of its present silence. */
         boolean hasWorked;
 
@@ -73,10 +77,11 @@ public final class NodeLiveness {
             entry.aliveSinceMs = isAlive(entry) ? entry.aliveSinceMs : scheduler.getNowMs();
             entry.heartbeat = heartbeat;
             entry.receivedMs = scheduler.getNowMs();
-            entry.silentMs = heartbeat.getStalled() ? entry.silentMs : 0;
+            entry.stalled = heartbeat.getStalled() || isIsolated(heartbeat);
+            entry.silentMs = entry.stalled ? entry.silentMs : 0;
             entry.disconnected = false;
             entry.lastSteadyMs = isSteady(node) ? scheduler.getNowMs() : entry.lastSteadyMs;
-            entry.hasWorked |= !heartbeat.getStalled();
+            entry.hasWorked |= !entry.stalled;
             heartbeat.getSilentServersList().forEach(this::adoptSilence);
             heartbeat.getLedGroupsList().forEach(this::recordGroupHealth);
         }
@@ -123,7 +128,7 @@ public final class NodeLiveness {
         return entry != null && isAlive(entry);
     }
 
-    /** Returns whether {@code node} is alive, and reports neither a hung disk nor a lack of input. */
+    /** Returns whether {@code node} is alive, and has neither a hung disk, nor a lack of input, nor lost all its peers. */
     public boolean isWorking(int node) {
         Entry entry = entries.get(node);
         return entry != null && isWorking(entry);
@@ -215,12 +220,19 @@ public final class NodeLiveness {
         }
     }
 
+    /** Peers that are dead, or have no link themselves, say nothing about the sender of {@code heartbeat}. */
+    private boolean isIsolated(ServerHeartbeat heartbeat) {
+        return heartbeat.getUnlinkedPeersList().stream()
+                .filter(peer -> isWorking(peer) && getRecentHeartbeat(peer).getUnlinkedPeersCount() == 0)
+                .count() >= MIN_UNLINKED_PEER_COUNT;
+    }
+
     private boolean isAlive(Entry entry) {
         return entry.heartbeat != null && !isExpired(entry.receivedMs);
     }
 
     private boolean isWorking(Entry entry) {
-        return isAlive(entry) && !Objects.requireNonNull(entry.heartbeat).getStalled();
+        return isAlive(entry) && !entry.stalled;
     }
 
     private boolean isExpired(long receivedMs) {
