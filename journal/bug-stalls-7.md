@@ -1,18 +1,45 @@
-# stalls-7: two of three wait after a power cut (open)
+# stalls-7: two of three wait after all have stopped (partly fixed)
 
-**Found by** a model testing stalls. All nodes were killed, and one of a group's three did not return. For three coordinators a clean shutdown suffices.
+**Found by** a model testing stalls. All nodes were killed, and one of a group's three did not return. For three coordinators a clean shutdown sufficed.
 
-**Why the power cut has no fix while a commit needs only two disks.** A and B return, and C does not. In one run both disks are current. In another, B and C committed a write that had not reached A, and B returns with a copy of its disk from just before.
-Every remaining disk is the same in both runs, and the second has only one wrong disk. Resuming would lose an acknowledged write there, against promise 9. Waiting for all three disks, or for a revocation, before each acknowledgement would avoid it,
-but then each pause of one follower halts writes. That was not built.
+## Fixed: the coordinators' clean shutdown
 
-**The coordinators' clean shutdown.** Within the group the same argument holds: B and C may have resumed without A, and B may return with a copy of its cleanly shut down disk. So only a witness outside the group could grant their tokens. None was built. By reasoning:
+**Cause.** Coordinators left no shutdown token, because no group can grant its own.
 
-| Witness | Verdict |
+**Fix.** A shard's log grants it, by the rule with which the coordinators grant a server's. The token names that shard, so every copy of the disk asks the same one.
+
+| Option, by reasoning | Verdict |
 |---|---|
-| A record on each of some servers | Unsafe. Nothing restores such a record, so servers whose disks are replaced one after the other, each within promise 9, forget that a token was used. |
-| A shard's log | Safe with three replicas, but of no use if the missing machine also ran one of them: that shard then needs the coordinators to grant its own tokens. |
-| The same, with a token that exempts from revocation, as a server's does | A regression. One machine is shut down and a second crashes: today the coordinators resume by revocation and then cancel the server's token. Each would wait for the other. |
-| A shard's log, without that exemption | Possible, for coordinators that stop within about a second of each other while that shard has all its servers. The coordinators' safety would then also rest on that shard's disks and on every `--trust-disks` there. That was judged too high a price for the case. |
+| A record on each of some servers | Unsafe. Servers whose disks are replaced one after the other, each within promise 9, forget that a token was used. |
+| A shard's log, with a token that exempts from revocation, as a server's does | A regression. One machine is shut down and a second crashes: the coordinators and the shard would each wait for the other to cancel a token. |
+| **A shard's log, without that exemption** | Chosen. A coordinator also gives its token up when a peer recovers without one, or knows a later membership. So no recovery that worked before waits for a shard. |
 
-Five coordinators resume.
+An earlier analysis rejected the last option, because the coordinators' safety then also rests on a shard. It does so only beyond promise 9: that shard must lose the grant, and a coordinator must also return with a copy of its cleanly stopped disk.
+
+The model now has two nodes with tokens, which may be revoked or give them up. It treats the granting log as reliable.
+
+**Cost.** One entry and key in a shard for each such start.
+
+**Tests.** `CoordinatorShutdownTest`, and the model's `coordinator-tokens`. Seeded runs now seal coordinators too.
+
+## Why the rest has no fix
+
+The proofs assume that two of three replicas commit while the third is slow (promise 8), that one disk in each group may be any earlier copy of itself (promise 9), and that safety rests on no clock.
+In each, A and B return and C does not.
+
+**Power loss.** Take any run up to a time t.
+
+1. In run 1, all lose power at t.
+2. In run 2, only A does. B and C acknowledge a write w, as they must. Then they lose power too, and B's disk is replaced by its copy from t.
+
+A and B start on the same bytes in both runs, so they act alike. If they resume in run 1, they lose w in run 2, which has one wrong disk.
+Only a node outside the group could tell the runs apart, and only if it durably learns of A's absence before w is acknowledged. Every write beside a slow replica would then need the coordinators, and every stop beside a slow coordinator would need a shard,
+whereas each works today with its own quorum alone. On three machines even that fails, by the next proof.
+
+**Clean shutdown of three machines,** each with a coordinator and a server. In run 1, all are shut down at t. In run 2 the same happens, and machines B and C then start without A. If any two machines resume, these do, and they acknowledge w.
+Then both stop, and machine B gets its disks from t, which is one wrong disk in each group. No node that returns differs between the runs. So of the three pairs, at most one may resume.
+
+**A coordinator that was revoked,** because it stopped well before the others. Say that was B, so A and C may each recover from the other alone, which keeps them available after a crash. If A and B could resume and acknowledge w,
+an old disk of A could later recover from C, and lose w. A and B cannot rule that out, because C may have crashed with its proof. Making each use of a proof ask a shard is the regression in the table.
+
+Five coordinators resume without one of them in all three cases.

@@ -23,7 +23,8 @@ byte maxRestarts = 1;
 bool changesMembership;
 bool lowersFloor;
 bool revokesVoter;      /* once: two of three voters revoke the incarnation of the third */
-bool shutsDownCleanly;  /* once: node 0 writes a shutdown token, and that disk is copied */
+bool shutsDownCleanly;  /* once each: a node writes a shutdown token, and that disk is copied */
+byte tokenCount = 1;    /* the nodes below it do that */
 bool hasRevokedVoter;   /* node 2 was revoked */
 bool cancelsToken;      /* the other two get a proof that holds once that token is cancelled */
 bool runsCopy;          /* the first process of node 0 goes on beside the one with the old disk */
@@ -33,7 +34,7 @@ mtype = {
   OneLeaderPerTerm,
   CommittedEntrySurvives,
   RecoveredReplicaLeads, RecoveryFollowsMembership, /* reachability goals */
-  OldDiskRecoversFromOnePeer, OldDiskRecoversDuringRepair, TokenResumesReplica
+  OldDiskRecoversFromOnePeer, OldDiskRecoversDuringRepair, TokenResumesReplica, TwoTokensResume
 };
 mtype = {
   old_disk_votes,             /* no recovery at all */
@@ -93,8 +94,9 @@ typedef Disk { byte term; bool hasVoted; byte log; byte knownRestarts }
 Proof proof;
 byte revocation;            /* its bit among the restarts */
 byte revokedRestarts;
-Disk tokenDisk;
-bool isTokenCancelled, isTokenUsed, isTokenGranted, isTokenDiskRestored;
+Disk tokenDisks[2];
+byte usedTokens, grantedTokens; /* bit sets of nodes; the log of another group records the use */
+bool isTokenCancelled, isTokenDiskRestored;
 Entry entries[ENTRIES];
 Replica replicas[NODES];
 Replica otherProcess;       /* of node 0; its term is 0 if there is none */
@@ -348,13 +350,15 @@ inline reportCommit(responder, n) {
 #define knowsLaterIncarnation(peer, n) ((knownRestartsOf(n, peer) & ~replicas[n].knownRestarts) != 0)
 #define canAnswer(peer, n) \
   (peer != n && !CONTAINS(replicas[n].answers, peer) \
-   && (replicas[peer].phase != RESUMING || isTokenGranted) \
+   && (replicas[peer].phase != RESUMING || CONTAINS(grantedTokens, peer)) \
    && (!knowsLaterIncarnation(peer, n) || HAS_RACE(token_ignores_later_start)) \
    && !(runsCopy && knowsLaterIncarnation(n, peer)) \
    && (!hasEnoughAnswers(n) || (replicas[n].phase == CATCHING_UP && lowersFloor)))
 inline Answer(responder, n, reportedLog) {
   printf("STEP Answer node=%d to=%d term=%d last_entry=%d\n", responder, n, replicas[responder].term, reportedLog);
   replicas[responder].knownRestarts = replicas[responder].knownRestarts | knownRestartsOf(n, n);
+  markGoal(TwoTokensResume,
+      replicas[responder].phase == RESUMING && replicas[n].phase == RESUMING && grantedTokens == 3);
   /* A survivor that knows the revocation may hold the proof: from its disk, the leader or an answer. */
   replicas[n].answerHasProof = replicas[n].answerHasProof || (proof.namesToken && responder != proof.node) ||
       (proof.restarts != 0 && responder != proof.node && (replicas[responder].knownRestarts & revocation) != 0);
@@ -442,36 +446,37 @@ inline copyDisk(source, target) {
 }
 
 #define canShutDown(n) \
-  (shutsDownCleanly && n == 0 && tokenDisk.term == 0 && replicas[n].phase == COMPLETE \
+  (shutsDownCleanly && n < tokenCount && tokenDisks[n].term == 0 && replicas[n].phase == COMPLETE \
    && (revocation == 0 || knownRestartsOf(proof.node, n) != revokedRestarts))
 inline RestartCleanly(n) {
   printf("STEP RestartCleanly node=%d\n", n);
-  copyDisk(replicas[n], tokenDisk);
+  copyDisk(replicas[n], tokenDisks[n]);
   assumeRole(n, follower);
   enterPhase(n, RESUMING)
 }
 
-#define canRestoreTokenDisk(n) (n == 0 && tokenDisk.term != 0 && !isTokenDiskRestored && (wrongDisks & ~BIT(n)) == 0)
+#define canRestoreTokenDisk(n) (n < tokenCount && tokenDisks[n].term != 0 && !isTokenDiskRestored && (wrongDisks & ~BIT(n)) == 0)
 inline RestoreTokenDisk(n) {
   printf("STEP RestoreTokenDisk node=%d\n", n);
   isTokenDiskRestored = true;
-  isTokenGranted = false;
+  grantedTokens = grantedTokens & ~BIT(n);
   wrongDisks = BIT(n);
-  copyDisk(tokenDisk, replicas[n]);
+  copyDisk(tokenDisks[n], replicas[n]);
   assumeRole(n, follower);
   enterPhase(n, RESUMING)
 }
 
-#define canRedeemToken(n) (replicas[n].phase == RESUMING && (!isTokenUsed || HAS_RACE(token_is_reusable)))
+#define canRedeemToken(n) \
+  (replicas[n].phase == RESUMING && (!CONTAINS(usedTokens, n) || HAS_RACE(token_is_reusable)))
 inline RedeemToken(n) {
   printf("STEP RedeemToken node=%d\n", n);
-  isTokenUsed = true;
-  isTokenGranted = true
+  usedTokens = usedTokens | BIT(n);
+  grantedTokens = grantedTokens | BIT(n)
 }
 
 /* A start that recovers with a new incarnation may leave the token unused, but its peers know of it. */
 #define canResume(n) \
-  (replicas[n].phase == RESUMING && isTokenGranted && CONTAINS(votersOf(n), n) \
+  (replicas[n].phase == RESUMING && CONTAINS(grantedTokens, n) && CONTAINS(votersOf(n), n) \
    && isMajority(replicas[n].answers | BIT(n), votersOf(n)) \
    && membershipOf(bestLog(n)) == membershipOf(replicas[n].log))
 inline Resume(n) {
@@ -483,19 +488,19 @@ inline Resume(n) {
 
 /* Node 0 announced its token and incarnation as it shut down. It may have started again since then. */
 #define canIssueTokenProof(n, peer) \
-  (cancelsToken && tokenDisk.term != 0 && !proof.namesToken && isIdleLeader(n) && COUNT(votersOf(n)) == 3 \
+  (cancelsToken && tokenDisks[0].term != 0 && !proof.namesToken && isIdleLeader(n) && COUNT(votersOf(n)) == 3 \
    && votersOf(n) == (BIT(n) | BIT(peer) | BIT(0)) \
    && replicas[peer].term == replicas[n].term && hasEnoughAnswers(peer) && replicas[peer].log == replicas[n].log)
 inline IssueTokenProof(n, peer) {
   printf("STEP IssueTokenProof node=%d follower=%d\n", n, peer);
   proof.namesToken = true;
-  proof.restarts = tokenDisk.knownRestarts & restartsOf[0];
+  proof.restarts = tokenDisks[0].knownRestarts & restartsOf[0];
   proof.membership = membershipOf(replicas[n].log)
 }
 
 inline CancelToken(n) {
   printf("STEP CancelToken node=%d\n", n);
-  isTokenUsed = true;
+  usedTokens = usedTokens | BIT(0);
   isTokenCancelled = true
 }
 
@@ -509,12 +514,14 @@ proctype Node(byte n) {
   :: ACTION(oldRequest.term != 0 && n != oldRequest.origin && canGrant(n, oldRequest.term, oldRequest.log),
          Vote(n, oldRequest.origin, oldRequest.term, HAS_RACE(vote_names_no_incarnation)))
   :: ACTION(canRestart(n) && maxRestarts > 1, Restart(n))
+  /* A coordinator gives its token up as soon as a peer recovers without one. */
+  :: ACTION(tokenCount > 1 && replicas[n].phase == RESUMING && canRestart(n), Restart(n))
   :: ACTION(canAcceptFloor(n), AcceptFloor(n))
   :: ACTION(n == 0 && otherProcess.term != 0, SwitchProcess())
   :: ACTION(canShutDown(n), RestartCleanly(n))
   :: ACTION(canRestoreTokenDisk(n), RestoreTokenDisk(n))
   :: ACTION(canRedeemToken(n), RedeemToken(n))
-  :: ACTION(proof.namesToken && replicas[n].answerHasProof && !isTokenUsed, CancelToken(n))
+  :: ACTION(proof.namesToken && replicas[n].answerHasProof && !CONTAINS(usedTokens, 0), CancelToken(n))
   :: ACTION(canResume(n), Resume(n))
   od
 }

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator;
 
-import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.leader.OperationRates;
 import io.shardfence.coordinator.monitor.HealthProber;
@@ -16,6 +15,7 @@ import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Topologies;
@@ -34,6 +34,7 @@ import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
@@ -50,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 /** The logic of one coordinator process. It does no I/O of its own, and all of it runs on one thread. */
 public final class CoordinatorNode implements Endpoint {
     private static final long TICK_INTERVAL_MS = 50;
+
+    /** Fewer voters have no quorum without one of them, and five recover without a token. */
+    private static final int TOKEN_VOTER_COUNT = 3;
 
     private final Environment env;
     private final ClusterSpec spec;
@@ -132,6 +136,19 @@ public final class CoordinatorNode implements Endpoint {
         exchangeHeartbeats();
     }
 
+    /** Ends the Raft traffic and leaves a shutdown token, if there are three voters and a shard can grant it. */
+    public void sealReplica(Runnable onDurable) {
+        Optional<Integer> shard = CoordinatorTokens.selectGrantingShard(topology);
+        if (shard.isPresent()
+                && machine != null
+                && machine.getReplica().getVoters().size() == TOKEN_VOTER_COUNT) {
+            raftHost.sealReplicas(
+                    CoordinatorTokens.createToken(shard.get(), env.random().nextLong()), onDurable);
+        } else {
+            onDurable.run();
+        }
+    }
+
     public RaftHost getRaftHost() {
         return raftHost;
     }
@@ -202,9 +219,18 @@ public final class CoordinatorNode implements Endpoint {
     private void onTokenRedemption(int peer, TokenRedemption redemption) {
         Leader leader = getLeader();
         ClusterState state = machine == null ? null : machine.getState();
-        if (redemption.getQuery()) {
+        if (redemption.hasGranted()) {
+            raftHost.getShutdownTokens().onReply(redemption);
+        } else if (redemption.getQuery()) {
             if (state != null && state.getTokenRedemptions().isUsedByAnotherStart(redemption)) {
-                env.network().send(peer, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(redemption.toBuilder().setGranted(false)).build());
+                env.network()
+                        .send(
+                                peer,
+                                Lane.CONTROL,
+                                Envelope.newBuilder()
+                                        .setTokenRedemption(
+                                                redemption.toBuilder().setGranted(false))
+                                        .build());
             }
         } else if (leader != null) {
             leader.redeemToken(peer, redemption);
@@ -279,6 +305,7 @@ public final class CoordinatorNode implements Endpoint {
     /** Coordinators send heartbeats as servers do, so that each can name the others' waiting replicas. */
     private void exchangeHeartbeats() {
         links.removeExpiredLinks();
+        requestTokenGrant();
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
                 .addAllSilentServers(liveness.listSilentServers())
                 .setLinkedServerCount(links.getLinkedServerCount())
@@ -292,6 +319,17 @@ public final class CoordinatorNode implements Endpoint {
                 .filter(node -> node != env.nodeId())
                 .forEach(node -> env.network().send(node, Lane.CONTROL, message));
         handover.checkLinks(Topologies.listCoordinators(topology), isLeader() ? getTerm() : 0);
+    }
+
+    private void requestTokenGrant() {
+        if (raftHost.getWaitingReplicas().isEmpty()) {
+            return;
+        }
+        for (TokenRedemption request : raftHost.getShutdownTokens().takeRequests()) {
+            Envelope message = Envelope.newBuilder().setTokenRedemption(request).build();
+            Topologies.listReplicas(topology, CoordinatorTokens.getGrantingShard(request.getToken()))
+                    .forEach(server -> env.network().send(server, Lane.CONTROL, message));
+        }
     }
 
     private void setTopology(Topology applied) {

@@ -21,7 +21,7 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
             return group.setRemedy("none needed: it is catching up").build();
         }
         missingNodes.forEach(missing -> group.addMissingNodes(nodeNames.apply(missing)));
-        waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk)));
+        waiting.getDisksList().forEach(disk -> group.addEvidence(describeDisk(disk, waiting.getGroup())));
         return group.setRemedy(describeRemedy(node, waiting)).build();
     }
 
@@ -112,11 +112,13 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                 : remedy + ". If they are lost, restore a backup into a new cluster";
     }
 
-    private String describeDisk(DiskEvidence disk) {
+    private String describeDisk(DiskEvidence disk, int group) {
         String status = switch (disk.getStatus()) {
             case DISK_STATUS_RECOVERED -> "it has recovered, so its disk is current";
             case DISK_STATUS_TOKEN_GRANTED -> "it was shut down cleanly, and no other start of that disk is known";
-            case DISK_STATUS_TOKEN_PENDING -> "it was shut down cleanly, which the coordinators have yet to confirm";
+            case DISK_STATUS_TOKEN_PENDING ->
+                "it was shut down cleanly, which the " + (group == Groups.COORDINATOR ? "servers" : "coordinators")
+                        + " have yet to confirm";
             case DISK_STATUS_TOKEN_USED -> "its disk was started before, so it is probably an old copy";
             case DISK_STATUS_UNPROVED, UNRECOGNIZED -> "nothing proves that its disk is current";
         };

@@ -12,7 +12,9 @@ public record TokenRedemptions(KeyValueStore store, LongFunction<byte[]> keyEnco
         if (isUsedByAnotherStart(request)) {
             return false;
         }
-        store.put(keyEncoder.apply(request.getToken()), ByteBuffer.allocate(Long.BYTES).putLong(request.getStartId()).array());
+        store.put(
+                keyEncoder.apply(request.getToken()),
+                ByteBuffer.allocate(Long.BYTES).putLong(request.getStartId()).array());
         return true;
     }
 

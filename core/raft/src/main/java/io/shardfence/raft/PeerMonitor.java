@@ -48,7 +48,8 @@ final class PeerMonitor {
 
     /** Sends {@code node} a heartbeat that asks for its own, even if they share no group. */
     void requestHeartbeats(int node) {
-        host.outbox.addHeartbeat(node, createHeartbeat(getPeer(node)).setSharesGroup(true).build());
+        host.outbox.addHeartbeat(
+                node, createHeartbeat(getPeer(node)).setSharesGroup(true).build());
     }
 
     /** Returns whether the process of {@code node} seems to have ended. */
@@ -208,7 +209,8 @@ final class PeerMonitor {
     }
 
     private void sendHeartbeat(Peer peer, boolean isProbe) {
-        host.outbox.addHeartbeat(peer.node, createHeartbeat(peer).setProbe(isProbe).build());
+        host.outbox.addHeartbeat(
+                peer.node, createHeartbeat(peer).setProbe(isProbe).build());
     }
 
     private RaftHeartbeat.Builder createHeartbeat(Peer peer) {

@@ -372,7 +372,11 @@ public final class RaftHost {
      * next start needs answers from only a quorum of each group, itself included.
      */
     public void sealReplicas(Runnable onDurable) {
-        long token = host.environment.random().nextLong() | 1;
+        sealReplicas(host.environment.random().nextLong() | 1, onDurable);
+    }
+
+    /** As above, with a {@code token} that the caller has drawn. */
+    public void sealReplicas(long token, Runnable onDurable) {
         copyGroups().forEach(group -> group.recovery.saveShutdownToken(token));
         host.outbox.flush();
         host.sealed = true;

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.RaftAppliedState;
@@ -118,6 +119,10 @@ final class Recovery {
                 && group.getVoters().stream().noneMatch(group.state.incarnations::isRevoked)) {
             group.state.shutdownToken = token;
             group.saveState();
+            if (CoordinatorTokens.isCoordinatorToken(token)) {
+                // The peers must still revoke it: a shard may need their grant before it could cancel this token.
+                return;
+            }
             group.getVoters().stream()
                     .filter(node -> node != host.nodeId)
                     .forEach(node -> group.send(
@@ -287,6 +292,9 @@ final class Recovery {
         if (leader != null && isPeerResuming) {
             // It has no new incarnation that would show its restart.
             leader.discardProgress(peer);
+        } else if (isResumingCoordinator() && !isPeerResuming) {
+            // That peer forms no quorum for the token, and must not wait for a shard.
+            startNewIncarnation();
         } else if (isResuming() && !isPeerResuming && !hasGrantedToken()) {
             // A copy of this disk could still resume, and would not know the peer's new incarnation.
             return;
@@ -382,9 +390,8 @@ final class Recovery {
         nodes.addAll(group.state.contacts);
         nodes.add(group.getLeader());
         nodes.removeAll(List.of(0, host.nodeId));
-        RaftRecoveryRequest.Builder request = RaftRecoveryRequest.newBuilder()
-                .setRequestId(requestId)
-                .setEmptyDisk(!group.state.initialized);
+        RaftRecoveryRequest.Builder request =
+                RaftRecoveryRequest.newBuilder().setRequestId(requestId).setEmptyDisk(!group.state.initialized);
         group.keptCommits.addOwnCommit(request);
         group.conflicts.addEntries(request);
         for (int node : nodes) {
@@ -471,7 +478,9 @@ final class Recovery {
      */
     private void resumeIfProved() {
         RaftMembership membership = group.log.memberships.getLatest();
-        if (getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_USED) {
+        boolean hasLatestMembership =
+                getLatestMembership(findBest(answers.values())).equals(membership);
+        if (getDiskStatus() == DiskStatus.DISK_STATUS_TOKEN_USED || (isResumingCoordinator() && !hasLatestMembership)) {
             startNewIncarnation();
         } else if (isBlockedByLog()) {
             if (answers.values().stream().anyMatch(RaftRecoveryReply::getHasServed)) {
@@ -479,7 +488,7 @@ final class Recovery {
                 startNewIncarnation();
             }
         } else if (hasGrantedToken()
-                && getLatestMembership(findBest(answers.values())).equals(membership)
+                && hasLatestMembership
                 && membership.getVotersList().contains(host.nodeId)
                 && Quorums.hasQuorum(
                         membership.getVotersList(),
@@ -546,6 +555,11 @@ final class Recovery {
 
     private DiskStatus getDiskStatus() {
         return isComplete() ? DiskStatus.DISK_STATUS_RECOVERED : host.tokens.getStatus(storedToken);
+    }
+
+    /** It gives up a token that cannot help, because only a follower learns the addresses of new coordinators. */
+    private boolean isResumingCoordinator() {
+        return isResuming() && CoordinatorTokens.isCoordinatorToken(storedToken);
     }
 
     private boolean hasGrantedToken() {

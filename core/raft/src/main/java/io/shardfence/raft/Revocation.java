@@ -42,16 +42,19 @@ final class Revocation {
         RaftRevocation proof = group.state.revocation;
         if (proof.getShutdownToken() != 0) {
             shutdownsByNode.put(
-                    proof.getNode(), new Shutdown(proof.toBuilder().clearMembershipIndex().build(), group.log.getLastIndex()));
+                    proof.getNode(),
+                    new Shutdown(proof.toBuilder().clearMembershipIndex().build(), group.log.getLastIndex()));
         }
     }
 
     /** The leader asks the other survivor to revoke, or repeats the proof in case that one lacks it. */
     void onAudit() {
         // Only the coordinator learns of every start that uses a token.
-        shutdownsByNode.entrySet().removeIf(entry -> !group.getVoters().contains(entry.getKey())
-                || findCurrentShutdown(entry.getKey()) == null
-                || host.tokens.checkTokenUsed(entry.getValue().request().getShutdownToken()));
+        shutdownsByNode
+                .entrySet()
+                .removeIf(entry -> !group.getVoters().contains(entry.getKey())
+                        || findCurrentShutdown(entry.getKey()) == null
+                        || host.tokens.checkTokenUsed(entry.getValue().request().getShutdownToken()));
         if (!canIssueProof()) {
             return;
         }
@@ -77,7 +80,9 @@ final class Revocation {
     /** Returns null unless {@code node} has left a token for this group. A replica that had not recovered leaves none. */
     private @Nullable Shutdown findCurrentShutdown(int node) {
         Shutdown shutdown = shutdownsByNode.get(node);
-        return shutdown != null && shutdown.request().getIncarnation() == group.state.incarnations.get(node) ? shutdown : null;
+        return shutdown != null && shutdown.request().getIncarnation() == group.state.incarnations.get(node)
+                ? shutdown
+                : null;
     }
 
     private @Nullable RaftRevocation createRequest(int node) {
@@ -85,7 +90,9 @@ final class Revocation {
         if (shutdown != null) {
             return host.peers.isAlive(node) ? null : shutdown.request();
         }
-        return host.peers.isPresumedDead(node) ? RaftRevocation.newBuilder().setNode(node).build() : null;
+        return host.peers.isPresumedDead(node)
+                ? RaftRevocation.newBuilder().setNode(node).build()
+                : null;
     }
 
     void onRequest(int leader, RaftRevocation request) {

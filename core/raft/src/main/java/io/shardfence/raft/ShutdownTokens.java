@@ -1,17 +1,17 @@
 package io.shardfence.raft;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.Set;
 import io.shardfence.protocol.wire.DiskStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
- * The random numbers that clean shutdowns left on this disk. The coordinator grants each token to one start only, so a
+ * The random numbers that clean shutdowns left on this disk. Another group grants each token to one start only, so a
  * copy of the disk cannot use it again.
  */
 public final class ShutdownTokens {
@@ -27,11 +27,14 @@ public final class ShutdownTokens {
         this.random = random;
     }
 
-    /** Returns the requests that the caller must send to the coordinators. All but queries are repeated until their reply. */
+    /** Returns the requests that the caller must send to the granting group. All but queries are repeated until their reply. */
     public List<TokenRedemption> takeRequests() {
         List<TokenRedemption> requests = Stream.concat(
-                redemptions.values().stream().filter(redemption -> !redemption.hasGranted()),
-                queriedTokens.stream().map(token -> createCancellation(token).setQuery(true).build())).toList();
+                        redemptions.values().stream().filter(redemption -> !redemption.hasGranted()),
+                        queriedTokens.stream()
+                                .map(token ->
+                                        createCancellation(token).setQuery(true).build()))
+                .toList();
         queriedTokens.clear();
         return requests;
     }
@@ -40,7 +43,8 @@ public final class ShutdownTokens {
         if (reply.getQuery()) {
             usedTokens.add(reply.getToken());
         } else {
-            redemptions.replace(reply.getToken(), reply.toBuilder().clearGranted().build(), reply);
+            redemptions.replace(
+                    reply.getToken(), reply.toBuilder().clearGranted().build(), reply);
         }
     }
 
@@ -66,9 +70,7 @@ public final class ShutdownTokens {
 
     /** Redeems a peer's {@code token}, and returns whether no start can use it any more. All cancellations share one start id. */
     boolean cancelToken(long token) {
-        redemptions.putIfAbsent(
-                token,
-                createCancellation(token).build());
+        redemptions.putIfAbsent(token, createCancellation(token).build());
         return getStatus(token) == DiskStatus.DISK_STATUS_TOKEN_GRANTED;
     }
 

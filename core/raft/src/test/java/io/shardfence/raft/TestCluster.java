@@ -173,7 +173,8 @@ final class TestCluster implements Tracer {
             if (!request.getQuery()) {
                 startIdsByToken.putIfAbsent(request.getToken(), request.getStartId());
             }
-            boolean granted = startIdsByToken.getOrDefault(request.getToken(), request.getStartId()) == request.getStartId();
+            boolean granted =
+                    startIdsByToken.getOrDefault(request.getToken(), request.getStartId()) == request.getStartId();
             if (!request.getQuery() || !granted) {
                 tokens.onReply(request.toBuilder().setGranted(granted).build());
             }

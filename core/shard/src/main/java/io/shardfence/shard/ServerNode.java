@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.BackupWorkers;
@@ -206,7 +207,7 @@ public final class ServerNode implements Endpoint {
                 onCoordinatorHeartbeat(message.getCoordinatorHeartbeat());
             }
             case HEALTH_PROBE -> onHealthProbe(peer, message.getHealthProbe());
-            case TOKEN_REDEMPTION -> raftHost.getShutdownTokens().onReply(message.getTokenRedemption());
+            case TOKEN_REDEMPTION -> onTokenRedemption(peer, message.getTokenRedemption());
             case FORMATION_PERMIT -> raftHost.onFormationPermit(message.getFormationPermit());
             case DATA_RELAY -> relayedClients.onRelay(peer, message.getDataRelay(), this::onMessage);
             case RELAY -> onRelay(peer, message.getRelay());
@@ -296,6 +297,16 @@ public final class ServerNode implements Endpoint {
         ShardReplica shard = shards.find(shardId);
         if (shard != null) {
             handler.accept(shard);
+        }
+    }
+
+    private void onTokenRedemption(int peer, TokenRedemption redemption) {
+        if (redemption.hasGranted()) {
+            raftHost.getShutdownTokens().onReply(redemption);
+        } else {
+            deliverToShard(
+                    CoordinatorTokens.getGrantingShard(redemption.getToken()),
+                    shard -> shard.redeemToken(peer, redemption));
         }
     }
 
@@ -448,7 +459,8 @@ public final class ServerNode implements Endpoint {
                                 .map(RebuildStatus::getGroup)
                                 .toList())
                         .setStoreDamaged(raftHost.isStoreDamaged())
-                        .setStalled(isStalled()).addAllUnlinkedPeers(raftHost.checkIsolation())
+                        .setStalled(isStalled())
+                        .addAllUnlinkedPeers(raftHost.checkIsolation())
                         .setSlowResource(raftHost.getSlowResource())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))

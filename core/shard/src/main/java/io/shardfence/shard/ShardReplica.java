@@ -19,6 +19,7 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.StagingReport;
 import io.shardfence.protocol.wire.TableReply;
 import io.shardfence.protocol.wire.TableRequest;
+import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ChunkMeasurement;
@@ -131,6 +132,7 @@ final class ShardReplica implements StateMachine {
             case REWIND -> incomingCopies.applyRewind(index, entry.getRewind());
             case FAILED_COPY_ID -> incomingCopies.applyFailure(entry.getFailedCopyId());
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
+            case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
             case SCRUB_STEP, SCRUB_RESULT -> true;
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
@@ -216,6 +218,20 @@ final class ShardReplica implements StateMachine {
                 && proposals.proposeEntry(ShardEntry.newBuilder().setDirective(directive), Proposals.Listener.NONE)) {
             lastProposedDirective = directive;
         }
+    }
+
+    /** Tells {@code coordinator} whether its start is the first with that shutdown token, once that is committed. */
+    void redeemToken(int coordinator, TokenRedemption request) {
+        proposals.proposeEntry(ShardEntry.newBuilder().setRedeemToken(request), new Proposals.Listener() {
+            @Override
+            public void onEntryApplied(boolean accepted) {
+                server.send(
+                        coordinator,
+                        Lane.CONTROL,
+                        Envelope.newBuilder()
+                                .setTokenRedemption(request.toBuilder().setGranted(accepted)));
+            }
+        });
     }
 
     void onOperation(PendingOperation pending) {

@@ -1,5 +1,6 @@
 package io.shardfence.server;
 
+import io.shardfence.coordinator.CoordinatorNode;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.NodeContext;
@@ -37,7 +38,7 @@ final class GracefulShutdown {
 
     enum Result {
         COMPLETE,
-        /** A request or a leadership remained at its timeout. A server has still saved its shutdown token. */
+        /** A request or a leadership remained at its timeout. The node has still saved its shutdown token. */
         UNFINISHED_WORK,
         TIMED_OUT
     }
@@ -53,10 +54,10 @@ final class GracefulShutdown {
                 .join();
     }
 
-    /** A coordinator leaves no shutdown token, because only its own group could grant it. */
     private void finishShutdown(Result result) {
-        if (context.serverNode() == null) {
-            completion.complete(result);
+        CoordinatorNode coordinator = context.coordinatorNode();
+        if (coordinator != null) {
+            coordinator.sealReplica(() -> completion.complete(result));
         } else {
             context.raftHost().sealReplicas(() -> completion.complete(result));
         }

@@ -54,6 +54,9 @@ enum Bounds {
     CANCELLED_TOKEN(
             RECOVERY_WITH_FOUR_NODES, "shutsDownCleanly = true; cancelsToken = true; maxTerm = 2; maxCampaigns = 1"),
     SHUTDOWN_TOKEN(RECOVERY_WITH_FOUR_NODES, "shutsDownCleanly = true; maxTerm = 2"),
+    COORDINATOR_TOKENS(
+            RECOVERY_WITH_FOUR_NODES,
+            "shutsDownCleanly = true; tokenCount = 2; maxTerm = 2; maxCampaigns = 1; maxRestarts = 0"),
     TWO_PROCESSES(RECOVERY_WITH_FOUR_NODES, "runsCopy = true; maxTerm = 2"),
     LAGGING_REPLICAS(REBUILD, "maxDiskLosses = 2"),
     REQUESTED_REBUILDS(REBUILD, "requestsRebuilds = true"),

@@ -19,6 +19,7 @@ enum Goal {
     OLD_DISK_RECOVERS_DURING_REPAIR(Bounds.REVOKED_VOTER_REPLACED, "OldDiskRecoversDuringRepair"),
     OLD_DISK_RECOVERS_BY_CANCELLED_TOKEN(Bounds.CANCELLED_TOKEN, "OldDiskRecoversFromOnePeer"),
     TOKEN_RESUMES_REPLICA(Bounds.SHUTDOWN_TOKEN, "TokenResumesReplica"),
+    TWO_TOKENS_RESUME(Bounds.COORDINATOR_TOKENS, "TwoTokensResume"),
     REPLICA_WITHOUT_STATE_COMMITS(Bounds.LAGGING_REPLICAS, "ReplicaWithoutStateCommits"),
     LOST_DISK_IS_REBUILT(Bounds.LAGGING_REPLICAS, "LostDiskIsRebuilt"),
     LOG_ADVANCES_BESIDE_KEPT_STORES(Bounds.DAMAGED_STORES, "LogAdvancesBesideKeptStores"),

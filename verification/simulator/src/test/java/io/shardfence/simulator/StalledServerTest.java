@@ -1,7 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.Topology;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Settings;
+import io.shardfence.protocol.wire.Topology;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
@@ -18,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that still sends heartbeats, but can act on nothing. */
 class StalledServerTest {
@@ -114,7 +114,9 @@ class StalledServerTest {
         startCluster(10_000);
         Topology topology = cluster.getTopology();
         for (SimulatedNode server : listServers()) {
-            listServers().stream().filter(peer -> peer != server).forEach(peer -> cluster.getNetwork().blockLink(server.getId(), peer.getId()));
+            listServers().stream()
+                    .filter(peer -> peer != server)
+                    .forEach(peer -> cluster.getNetwork().blockLink(server.getId(), peer.getId()));
         }
 
         simulation.getScheduler().runFor(30_000);
@@ -125,7 +127,9 @@ class StalledServerTest {
     }
 
     private List<SimulatedNode> listServers() {
-        return cluster.getMembers().stream().filter(node -> !node.isCoordinator()).toList();
+        return cluster.getMembers().stream()
+                .filter(node -> !node.isCoordinator())
+                .toList();
     }
 
     /** Returns a server that has a replica. */

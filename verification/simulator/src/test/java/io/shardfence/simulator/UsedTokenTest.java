@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UsedTokenTest {
     private static final long STEP_MS = 10_000;
 
-    private final Simulation simulation = new Simulation(1, ClusterShape.createStopped(3, 1, 4, 1, 1), RuleSet.PRODUCTION, 1);
+    private final Simulation simulation =
+            new Simulation(1, ClusterShape.createStopped(3, 1, 4, 1, 1), RuleSet.PRODUCTION, 1);
     private final SimulatedCluster cluster = simulation.getCluster();
     private List<SimulatedNode> servers;
 
@@ -23,7 +24,9 @@ class UsedTokenTest {
     void startCluster() {
         simulation.startCluster();
         simulation.getScheduler().runFor(STEP_MS);
-        servers = cluster.getTopology().getShards(0).getReplicasList().stream().map(cluster::getNode).toList();
+        servers = cluster.getTopology().getShards(0).getReplicasList().stream()
+                .map(cluster::getNode)
+                .toList();
     }
 
     @ParameterizedTest
@@ -32,7 +35,8 @@ class UsedTokenTest {
         SimulatedNode server = servers.get(2);
         for (int restart = 0; restart < restartCount; restart++) {
             shutDown(server);
-            servers.subList(2 - cutCount, 2).forEach(peer -> cluster.getNetwork().blockLink(server.getId(), peer.getId()));
+            servers.subList(2 - cutCount, 2)
+                    .forEach(peer -> cluster.getNetwork().blockLink(server.getId(), peer.getId()));
             startNode(server);
         }
         if (witnessRestarts) {

@@ -223,8 +223,10 @@ public final class NodeLiveness {
     /** Peers that are dead, or have no link themselves, say nothing about the sender of {@code heartbeat}. */
     private boolean isIsolated(ServerHeartbeat heartbeat) {
         return heartbeat.getUnlinkedPeersList().stream()
-                .filter(peer -> isWorking(peer) && getRecentHeartbeat(peer).getUnlinkedPeersCount() == 0)
-                .count() >= MIN_UNLINKED_PEER_COUNT;
+                        .filter(peer ->
+                                isWorking(peer) && getRecentHeartbeat(peer).getUnlinkedPeersCount() == 0)
+                        .count()
+                >= MIN_UNLINKED_PEER_COUNT;
     }
 
     private boolean isAlive(Entry entry) {

@@ -1,9 +1,9 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.TokenRedemptions;
 import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.TokenRedemptions;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Tracer;

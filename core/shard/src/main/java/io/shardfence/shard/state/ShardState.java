@@ -2,6 +2,7 @@ package io.shardfence.shard.state;
 
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.TokenRedemptions;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -15,6 +16,7 @@ import io.shardfence.protocol.wire.RowVersioning;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ShardCheckpoint;
 import io.shardfence.protocol.wire.StoredCopy;
+import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here but {@link #setScrub} and {@link #getHistory} only reads.
+ * it, in log order; everything public here but {@link #setScrub}, {@link #redeemToken} and {@link #getHistory} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -156,6 +158,11 @@ public final class ShardState {
     public void setScrub(ScrubProgress progress) {
         markCheckpointChanged();
         scrub = progress;
+    }
+
+    /** Only an applied entry may call it. */
+    public boolean redeemToken(TokenRedemption request) {
+        return new TokenRedemptions(store, StoreKeys::encodeShutdownToken).redeemToken(request);
     }
 
     public ChunkSpace getSpace() {

@@ -12,7 +12,7 @@ import java.util.Arrays;
 
 /** The layout of a shard's store. Integers are big-endian, so keys sort by unsigned value. */
 final class StoreKeys {
-    /** Precedes the next nine tables. The store splits its files by a key's first two bytes here, so they share those. */
+    /** Precedes the next ten tables. The store splits its files by a key's first two bytes here, so they share those. */
     private static final byte[] METADATA_PREFIX = {'n', 0, 0, 0, 0};
 
     static final byte[] CHECKPOINT = allocateMetadataKey((byte) 'm', 0).array();
@@ -26,6 +26,9 @@ final class StoreKeys {
     static final byte FAILED_INGESTION = 'f';
     /** The last index that {@link ShardHistory} has recorded, keyed by leadership id. */
     static final byte LEADERSHIP = 'l';
+
+    /** The start that has used a coordinator's shutdown token, keyed by the token. */
+    private static final byte SHUTDOWN_TOKEN = 't';
 
     /** Keyed by storage id, position and key. */
     static final byte ROW = 'r';
@@ -124,6 +127,10 @@ final class StoreKeys {
 
     static byte[] encodeLeadership(long leadershipId) {
         return allocateMetadataKey(LEADERSHIP, Long.BYTES).putLong(leadershipId).array();
+    }
+
+    static byte[] encodeShutdownToken(long token) {
+        return allocateMetadataKey(SHUTDOWN_TOKEN, Long.BYTES).putLong(token).array();
     }
 
     static long decodeLeadership(byte[] key) {

@@ -36,7 +36,9 @@ public final class NodeFaults {
         FakeProcess process = node.getProcess();
         if (node.isRunning()) {
             process.defer(node.getRaftHost()::handOverAll);
-            if (!node.isCoordinator()) {
+            if (node.isCoordinator()) {
+                process.schedule(exitDelayMs / 2, () -> node.getCoordinator().sealReplica(() -> {}));
+            } else {
                 process.schedule(exitDelayMs / 2, () -> node.getRaftHost().sealReplicas(() -> {}));
             }
             process.schedule(exitDelayMs, process::crash);
