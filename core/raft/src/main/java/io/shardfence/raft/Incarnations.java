@@ -45,9 +45,9 @@ final class Incarnations {
         advanceCounter(node, randomBits == 0 ? 1 : randomBits);
     }
 
-    /** Makes the known incarnation of {@code node} obsolete, unless it is a revocation already. */
+    /** Makes the known incarnation of {@code node} obsolete, unless it is a revocation already. A founder may have none yet. */
     void revokeIncarnation(int node) {
-        if ((int) get(node) != 0) {
+        if (!isRevoked(node)) {
             advanceCounter(node, 0);
         }
     }

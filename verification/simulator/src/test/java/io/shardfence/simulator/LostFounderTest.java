@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A founder of shard 4 dies before the shard has formed. */
 class LostFounderTest {
@@ -84,6 +86,25 @@ class LostFounderTest {
         KnownBugs.expectFailure("founder-1", () -> assertThat(servingShardCount).isEqualTo(SHARD + 1));
         listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
         simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == SHARD + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void founderThatNeverStartedIsRevoked(boolean losesDisk) {
+        listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
+        simulation.waitUntil("the shard is active", () -> !isForming());
+        simulation.getScheduler().runFor(5_000);
+        SimulatedNode peer =
+                cluster.getNode(cluster.getTopology().getShards(SHARD).getReplicas(1));
+
+        peer.replaceDisk(losesDisk ? new FakeDisk(simulation.getScheduler()) : peer.getDisk());
+        peer.start();
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(peer.isRecovered(cluster.getTopology())).isTrue();
+        assertThat(simulation.readStatus().getServingShardCount()).isEqualTo(SHARD + 1);
+        founder.reinstate();
+        simulation.waitWhile(simulation::findUnrecoveredPart);
     }
 
     @Test
