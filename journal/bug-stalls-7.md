@@ -16,6 +16,9 @@
 
 An earlier analysis rejected the last option, because the coordinators' safety then also rests on a shard. It does so only beyond promise 9: that shard must lose the grant, and a coordinator must also return with a copy of its cleanly stopped disk.
 
+A review found two faults in the first version, and `CoordinatorShutdownTest` showed both. A start that recovered without its grant stopped asking for it, so two old disks could later resume without the third, where they had waited before.
+And a coordinator whose peers had both been replaced kept its token for ever, because it ignored the only leader.
+
 The model now has two nodes with tokens, which may be revoked or give them up. It treats the granting log as reliable.
 
 **Cost.** One entry and key in a shard for each such start.

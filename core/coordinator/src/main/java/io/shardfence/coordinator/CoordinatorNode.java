@@ -321,10 +321,8 @@ public final class CoordinatorNode implements Endpoint {
         handover.checkLinks(Topologies.listCoordinators(topology), isLeader() ? getTerm() : 0);
     }
 
+    /** It goes on after a recovery that needed no grant, so that no copy of the disk gets one. */
     private void requestTokenGrant() {
-        if (raftHost.getWaitingReplicas().isEmpty()) {
-            return;
-        }
         for (TokenRedemption request : raftHost.getShutdownTokens().takeRequests()) {
             Envelope message = Envelope.newBuilder().setTokenRedemption(request).build();
             Topologies.listReplicas(topology, CoordinatorTokens.getGrantingShard(request.getToken()))

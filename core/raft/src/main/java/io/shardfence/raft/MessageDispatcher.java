@@ -26,6 +26,9 @@ final class MessageDispatcher {
         }
         // Peers would count the votes and acknowledgements of a resuming replica, because they know its incarnation.
         if (group.recovery.isResuming() && !message.hasRecoveryRequest() && !message.hasRecoveryReply()) {
+            if (message.hasAppend()) {
+                group.recovery.onIgnoredAppend(peer);
+            }
             return;
         }
         if (message.getTerm() > group.getTerm() && imposesTerm(message)) {

@@ -335,6 +335,13 @@ final class Recovery {
         }
     }
 
+    /** A {@code leader} that is no voter here shows a later membership, of which no known peer may be left to answer. */
+    void onIgnoredAppend(int leader) {
+        if (isResumingCoordinator() && !group.getVoters().contains(leader)) {
+            startNewIncarnation();
+        }
+    }
+
     /** Forgets the answer of {@code node}, which has restarted and may no longer know this replica's incarnation. */
     void discardAnswer(int node) {
         answers.remove(node);

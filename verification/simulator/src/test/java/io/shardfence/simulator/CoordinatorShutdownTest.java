@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.fault.NodeFaults;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +67,47 @@ class CoordinatorShutdownTest {
         simulation.requireOutcome(Commands.createStartByStopId("start", "stop"), OUTCOME_STATUS_OK);
     }
 
+    /** That start needs no grant, because all three answer. */
+    @Test
+    void everyStartUsesItsTokenUp() {
+        List<FakeDisk> oldDisks = List.of(
+                cluster.getNode(1).getDisk().copy(),
+                cluster.getNode(2).getDisk().copy());
+        startNodes(1, 2, 3);
+        startNodes(4, 5, 6);
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        cluster.getNode(3).getProcess().crash();
+        cluster.getNode(1).replaceDisk(oldDisks.get(0));
+        cluster.getNode(2).replaceDisk(oldDisks.get(1));
+
+        startNodes(1, 2);
+
+        assertThat(cluster.getNode(1).getRaftHost().getWaitingReplicas()).isNotEmpty();
+        assertThat(cluster.getNode(2).getRaftHost().getWaitingReplicas()).isNotEmpty();
+    }
+
+    @Test
+    void coordinatorReturnsAfterBothPeersWereReplaced() {
+        ClusterSpec oldFile = cluster.getClusterFile();
+        startNodes(2, 3, 4, 5, 6);
+        for (int node : List.of(2, 3)) {
+            NodeInfo added = ClusterShape.createNode(node + 5, NodeRole.NODE_ROLE_COORDINATOR);
+            changeNode(
+                    "add-" + node,
+                    ChangeNodeCommand.newBuilder().setNode(added.toBuilder().clearId()));
+            cluster.addNode(added);
+            startNodes(added.getId());
+            changeNode("remove-" + node, ChangeNodeCommand.newBuilder().setRemove("coordinator-" + node));
+            simulation.waitUntil("it has left", () -> !cluster.getMembers().contains(cluster.getNode(node)));
+            cluster.getNode(node).retire();
+        }
+        cluster.setClusterFile(oldFile);
+
+        startNodes(1);
+
+        simulation.waitUntil("it has recovered", () -> cluster.getNode(1).isRecovered(cluster.getTopology()));
+    }
+
     /** The shard needs the coordinators' grants here, so they must not wait for its grants. */
     @Test
     void clusterResumesWithAnEmptyCoordinatorAndAnEmptyServer() {
@@ -83,6 +130,11 @@ class CoordinatorShutdownTest {
 
         simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
         assertThat(cluster.findShardLeader(0)).isPresent();
+    }
+
+    private void changeNode(String id, ChangeNodeCommand.Builder change) {
+        simulation.requireOutcome(
+                Command.newBuilder().setId(id).setChangeNode(change).build(), OUTCOME_STATUS_OK);
     }
 
     private void emptyDisk(int node) {
