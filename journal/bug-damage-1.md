@@ -23,7 +23,7 @@
 **On real processes.** A server with one replica was started twice after each of its files was removed, emptied or cut to half, 34 cases in all. No start deleted a table file, and all but one either exited 1 or served
 every row that was read.
 
-**Limit.** That one is a newest segment that is cut behind its first sync, which still looks like a torn write. To a group of three it is an old disk. A single replica lost the writes in the removed half. That is the known issue damage-2.
+**Limit.** That one is a newest segment that is cut behind its first sync, which still looks like a torn write. To a group of three it is an old disk. A single replica lost the writes in the removed half. That was [damage-2](bug-damage-2.md).
 
 **Tests.** `ReplacedStoresTest.missingFileIsCorruptionAtEveryStart`, `emptiedFileIsCorruptionAtEveryStart`, `missingNewestSegmentBehindAnIntactOneIsCorruption` and
 `tableFilesSurviveAStartOnATruncatedManifest`. Four tests of `SegmentedLogStoreTest` tear a first sync after it has ended, and now delete the marker, which such a crash never leaves.

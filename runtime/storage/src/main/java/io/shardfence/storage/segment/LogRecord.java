@@ -14,6 +14,9 @@ record LogRecord(Type type, int group, long index, long term, ByteString payload
     /** The offset of {@code term} within a record. */
     static final int TERM_OFFSET = 21;
 
+    /** The {@code group} of a BEGIN_BATCH that was written while a durable {@link SyncMarker} existed. */
+    static final int HAS_SYNC_MARKER = 1;
+
     private static final int CHECKSUM_BYTES = Integer.BYTES;
 
     /** The position in this list is the stored code. */

@@ -21,6 +21,8 @@ final class LogRecovery {
     /** The offset in the current segment below which a sync is known to have succeeded. */
     private int syncedOffset;
 
+    private boolean requiresSyncMarker;
+
     private LogRecovery(boolean usesSummaries) {
         this.usesSummaries = usesSummaries;
     }
@@ -29,6 +31,9 @@ final class LogRecovery {
     static LogIndex recoverIndex(Path directory) throws IOException {
         LogRecovery recovery = new LogRecovery(true);
         if (recovery.replaySegments(directory) > 0) {
+            try (SyncMarker marker = new SyncMarker(directory)) {
+                marker.clearFileSize();
+            }
             recovery.repairTail(recovery.index.segments.getNewest());
         }
         return recovery.index;
@@ -49,7 +54,12 @@ final class LogRecovery {
             replaySegment(segment, i == segments.size() - 1);
         }
         Segment newest = segments.isEmpty() ? null : index.segments.getNewest();
-        new SyncMarker(directory).checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount));
+        try (SyncMarker marker = new SyncMarker(directory)) {
+            if (requiresSyncMarker) {
+                marker.checkExists();
+            }
+            marker.checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount), buffer.limit());
+        }
         index.groups.forEach((id, group) -> checkComplete(directory, id, group));
         return segments.size();
     }
@@ -76,6 +86,7 @@ final class LogRecovery {
         while (record != null && record.type() != LogRecord.Type.END_SEGMENT) {
             if (record.type() == LogRecord.Type.BEGIN_BATCH) {
                 syncedOffset = Math.toIntExact(record.index());
+                requiresSyncMarker |= record.group() == LogRecord.HAS_SYNC_MARKER;
             }
             index.applyRecord(record, segment.getLocation(segment.byteCount));
             segment.byteCount += record.getSize();

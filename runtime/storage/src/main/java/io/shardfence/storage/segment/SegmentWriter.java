@@ -21,6 +21,7 @@ import java.util.List;
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int PREALLOCATION_BYTES = 256 << 10;
+    private static final int SPARSE_EXTENSION_BYTES = 1 << 20;
     private static final int MAX_FREE_FILES = 3;
     private static final String FREE_SUFFIX = ".free";
 
@@ -32,7 +33,10 @@ final class SegmentWriter implements AutoCloseable {
     private ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private Segment segment;
     private FileChannel channel;
+    /** Excludes a hole at the end of the file. */
     private long fileSize;
+
+    private long sparseFileSize;
     private long writtenOffset;
     private long syncedOffset;
     private volatile long writtenLocation;
@@ -65,7 +69,7 @@ final class SegmentWriter implements AutoCloseable {
             writeBuffer();
             preallocate();
             syncFile();
-            syncMarker.recordSync(writtenLocation);
+            syncMarker.recordSync(writtenLocation, Math.max(fileSize, sparseFileSize));
             for (Batch batch : batches) {
                 for (Segment obsolete : batch.obsoleteSegments) {
                     freeSegment(obsolete);
@@ -78,7 +82,9 @@ final class SegmentWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        try (syncMarker) {
+            channel.close();
+        }
     }
 
     private void writeBatch(Batch batch) throws IOException {
@@ -90,7 +96,8 @@ final class SegmentWriter implements AutoCloseable {
             retry.run(() -> createFile(batch.segment.path));
             openSegment(batch.segment, 0);
         }
-        encodeRecord(new LogRecord(LogRecord.Type.BEGIN_BATCH, 0, syncedOffset, segment.salt, ByteString.EMPTY));
+        int flags = syncMarker.isDurable() ? LogRecord.HAS_SYNC_MARKER : 0;
+        encodeRecord(new LogRecord(LogRecord.Type.BEGIN_BATCH, flags, syncedOffset, segment.salt, ByteString.EMPTY));
         for (LogRecord record : batch.records) {
             encodeRecord(record);
         }
@@ -116,6 +123,7 @@ final class SegmentWriter implements AutoCloseable {
         channel = FileChannel.open(newSegment.path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         DurableFiles.syncDirectory(directory);
         fileSize = channel.size();
+        sparseFileSize = 0;
         writtenOffset = offset;
         syncedOffset = offset;
         writtenLocation = newSegment.getLocation(offset);
@@ -137,11 +145,14 @@ final class SegmentWriter implements AutoCloseable {
         writtenLocation = segment.getLocation(Math.toIntExact(writtenOffset));
     }
 
-    /** A large commit amortizes the journal commit, and zeros would only halve its bandwidth. */
+    /** A large commit amortizes the journal commit, and zeros would only halve its bandwidth. It appends a hole instead, because each new file size costs a sync of the marker. */
     private void preallocate() throws IOException {
         if (writtenOffset > fileSize) {
             boolean smallCommit = writtenOffset - syncedOffset < PREALLOCATION_BYTES / 8;
             fileSize = smallCommit ? writeFully(zeros.clear(), writtenOffset) : writtenOffset;
+            if (!smallCommit && writtenOffset > sparseFileSize) {
+                sparseFileSize = writeFully(zeros.clear().limit(1), writtenOffset + SPARSE_EXTENSION_BYTES);
+            }
         }
     }
 
@@ -166,8 +177,10 @@ final class SegmentWriter implements AutoCloseable {
         try {
             channel.write(bytes, offset);
         } catch (IOException e) {
-            channel.truncate(offset);
+            syncMarker.clearFileSize();
+            sparseFileSize = 0;
             fileSize = Math.min(fileSize, offset);
+            channel.truncate(offset);
             throw e;
         }
     }

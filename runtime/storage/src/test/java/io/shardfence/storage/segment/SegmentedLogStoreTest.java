@@ -28,6 +28,7 @@ class SegmentedLogStoreTest {
     private static final int LARGE_SEGMENT_BYTES = 1 << 20;
     private static final int SECTOR_BYTES = 512;
     private static final ByteString PAYLOAD = ByteString.copyFromUtf8("x".repeat(500));
+    private static final int COMMIT_BYTES = 2 * LogRecord.HEADER_BYTES + PAYLOAD.size();
 
     private final TaskQueue tasks = new TaskQueue();
     private final Random random = new Random(1);
@@ -42,6 +43,7 @@ class SegmentedLogStoreTest {
         int tornCount = 0;
         for (int crash = 0; crash < 60; crash++) {
             byte[] before;
+            byte[] markerBefore;
             try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
                 LogModel model = LogModel.recoverContents(store);
                 int stateIndex = allowedStates.lastIndexOf(model);
@@ -53,6 +55,7 @@ class SegmentedLogStoreTest {
                 before = listSegments().isEmpty()
                         ? new byte[0]
                         : Files.readAllBytes(listSegments().get(0));
+                markerBefore = crash == 0 ? new byte[0] : Files.readAllBytes(getSyncMarker());
                 allowedStates = new ArrayList<>(List.of(model));
                 for (int write = 0; write < 30; write++) {
                     model = model.performRandomWrite(store, random);
@@ -61,7 +64,11 @@ class SegmentedLogStoreTest {
                 tasks.waitForCallback(store::sync);
             }
             revertRandomSectors(listSegments().get(0), before);
-            deleteSyncMarker();
+            if (crash == 0) {
+                deleteSyncMarker();
+            } else {
+                Files.write(getSyncMarker(), markerBefore);
+            }
         }
         assertThat(tornCount).isGreaterThan(20);
     }
@@ -77,6 +84,64 @@ class SegmentedLogStoreTest {
             damaged[offset] ^= (byte) (1 << random.nextInt(8));
             Files.write(path, damaged);
             assertCorrupt(LARGE_SEGMENT_BYTES, "checksum mismatch");
+        }
+    }
+
+    @Test
+    void truncatedNewestSegmentIsReportedAsCorruption() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        Path path = listSegments().get(0);
+        byte[] bytes = Files.readAllBytes(path);
+        for (int size = 0; size < 5 * COMMIT_BYTES; size += COMMIT_BYTES / 2) {
+            Files.write(path, Arrays.copyOf(bytes, size));
+            assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
+        }
+    }
+
+    @Test
+    void flippedBitInTheLastCommitIsReportedAsCorruption() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        flipBit(listSegments().get(0), 5 * COMMIT_BYTES - 1);
+        assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
+    }
+
+    @Test
+    void truncatedSegmentWithoutItsSyncMarkerIsReportedAsCorruption() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        truncateFirstSegment(3 * COMMIT_BYTES);
+        deleteSyncMarker();
+        assertCorrupt(LARGE_SEGMENT_BYTES, ".synced is missing");
+    }
+
+    /** A power failure loses the marker's unsynced writes. */
+    @Test
+    void truncationBeyondALaggingSyncMarkerIsReportedAsCorruption() throws IOException {
+        writeCommitWithoutMarkerUpdate(PAYLOAD.size());
+        truncateFirstSegment(COMMIT_BYTES);
+        assertCorrupt(LARGE_SEGMENT_BYTES, "was truncated");
+    }
+
+    /** The larger commit extends the file, whose new size the crash loses. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 500_000})
+    void tornTailBeyondTheSyncMarkerIsNotCorruption(int payloadBytes) throws IOException {
+        truncateFirstSegment(writeCommitWithoutMarkerUpdate(payloadBytes));
+        flipBit(listSegments().get(0), 2 * COMMIT_BYTES - 1);
+
+        // The first start truncates the segment, and ends before any sync.
+        for (int start = 0; start < 2; start++) {
+            try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+                assertThat(store.recover().get(0).terms()).containsExactly(1);
+            }
+        }
+    }
+
+    @Test
+    void tornSyncMarkerIsNotCorruption() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        flipBit(getSyncMarker(), 0);
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            assertThat(store.recover().get(0).terms()).hasSize(5);
         }
     }
 
@@ -245,6 +310,8 @@ class SegmentedLogStoreTest {
         }
         Files.write(listSegments().get(1), new byte[0]);
         deleteSyncMarker();
+        // The first segment may have had a commit of its own, which leaves a marker.
+        Files.createFile(directory.resolve("0000000100000000.synced"));
         try (SegmentedLogStore store = openStore(PAYLOAD.size())) {
             store.removeGroup(1);
             tasks.waitForCallback(store::sync);
@@ -271,6 +338,25 @@ class SegmentedLogStoreTest {
         }
     }
 
+    /** Writes two commits, and reverts the marker to the first. Returns the segment's file size after the first. */
+    private int writeCommitWithoutMarkerUpdate(int payloadBytes) throws IOException {
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            store.append(1, 1, 1, PAYLOAD);
+            tasks.waitForCallback(store::sync);
+            byte[] marker = Files.readAllBytes(getSyncMarker());
+            long fileSize = Files.size(listSegments().get(0));
+            store.append(1, 2, 1, ByteString.copyFromUtf8("x".repeat(payloadBytes)));
+            tasks.waitForCallback(store::sync);
+            Files.write(getSyncMarker(), marker);
+            return Math.toIntExact(fileSize);
+        }
+    }
+
+    private void truncateFirstSegment(int fileSize) throws IOException {
+        Path path = listSegments().get(0);
+        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), fileSize));
+    }
+
     private void assertCorrupt(int segmentBytes, String problem) {
         assertThatThrownBy(() -> openStore(segmentBytes))
                 .isInstanceOf(StorageException.class)
@@ -280,13 +366,17 @@ class SegmentedLogStoreTest {
                         .doesNotContain("move it aside"));
     }
 
-    /** A crash within the first sync of a segment leaves no marker for it. */
+    /** A crash within the first sync of a log leaves no marker. */
     private void deleteSyncMarker() throws IOException {
         try (DirectoryStream<Path> markers = Files.newDirectoryStream(directory, "*.synced")) {
             for (Path marker : markers) {
                 Files.delete(marker);
             }
         }
+    }
+
+    private Path getSyncMarker() {
+        return listFiles(".synced").get(0);
     }
 
     private static void flipBit(Path path, int offset) throws IOException {

@@ -34,6 +34,9 @@ class SyncOrderTest {
                 Recording recording = new Recording()) {
             recording.enable(WRITE_EVENT).withoutThreshold();
             recording.enable(SYNC_EVENT).withoutThreshold();
+            // The first commit creates the sync marker.
+            store.saveMetadata(1, ByteString.EMPTY);
+            tasks.waitForCallback(store::sync);
             recording.start();
             store.append(1, 1, 1, payload);
             store.append(1, 2, 1, payload);
@@ -43,7 +46,7 @@ class SyncOrderTest {
 
         // The first segment may take one commit or two.
         assertThat(readCalls(recordingPath, logDirectory))
-                .endsWith("write 1", "sync 1", "sync directory", "write 2", "sync 2");
+                .endsWith("write 1", "sync 1", "sync directory", "write 2", "sync 2", "write marker", "sync marker");
     }
 
     /** After a failed sync Linux keeps the pages readable but clean, so another sync alone would write nothing. */
@@ -83,15 +86,21 @@ class SyncOrderTest {
             recording.dump(recordingPath);
         }
 
-        assertThat(readCalls(recordingPath, logDirectory)).containsExactly("write 1", "sync 1");
+        assertThat(readCalls(recordingPath, logDirectory))
+                .containsExactly("write marker", "sync marker", "write 1", "sync 1");
         return RecordingFile.readAllEvents(recordingPath).stream()
-                .filter(event -> event.hasField("bytesWritten") && isInDirectory(event, logDirectory))
+                .filter(event ->
+                        event.hasField("bytesWritten") && isInDirectory(event, logDirectory) && !isMarkerCall(event))
                 .mapToLong(event -> event.getLong("bytesWritten"))
                 .sum();
     }
 
     private static boolean isInDirectory(RecordedEvent event, Path logDirectory) {
         return String.valueOf(event.getString("path")).startsWith(logDirectory.toString());
+    }
+
+    private static boolean isMarkerCall(RecordedEvent event) {
+        return event.getString("path").endsWith(".synced");
     }
 
     /** Returns the calls in order. Consecutive equal calls count as one. */
@@ -103,8 +112,9 @@ class SyncOrderTest {
         List<String> calls = new ArrayList<>();
         for (RecordedEvent event : events) {
             Segment segment = Segment.parsePath(Path.of(event.getString("path")));
+            String otherFile = isMarkerCall(event) ? "marker" : "directory";
             String call = (event.getEventType().getName().equals(WRITE_EVENT) ? "write " : "sync ")
-                    + (segment == null ? "directory" : segment.number);
+                    + (segment == null ? otherFile : segment.number);
             if (calls.isEmpty() || !calls.get(calls.size() - 1).equals(call)) {
                 calls.add(call);
             }
