@@ -57,7 +57,7 @@ A replica without any entry now needs no offer (`KeptStoresTest.replicaWithoutEn
 | The applied index of the last flush | Up to 15 s old, and gone if the state is what is damaged. |
 | **The commit index of the hard state, or the applied index if higher** | Chosen. The hard state is now saved with each sync in which the commit index has grown, and within a second. That costs one record of about 130 bytes for each group and sync; it was not timed. |
 
-The entries after that index cannot be told from uncommitted ones. Beside a second wrong disk they can still be lost: at most the last batch of the last second.
+The entries after that index cannot be told from uncommitted ones. Beside a second wrong disk they could still be lost, so the rejected floor [now applies too](bug-consensus-8.md#the-remainder), unless the peers are proved current.
 The floor is read from `damaged/` at each start, not recorded at the move, because the files may be unreadable just then. The kept term is not adopted: the recovery's answers raise the term as for any empty disk.
 
 | Stores that were only unreadable for a while | Verdict |

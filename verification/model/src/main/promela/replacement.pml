@@ -20,15 +20,19 @@ bool damagesRows;   /* one replica has a damaged block that nothing has read */
 
 mtype = {
   CommittedEntrySurvives, /* with one wrong disk and no trust, a quorum that resumes has every committed entry */
-  KeptCommitSurvives,     /* with any disks, it has every entry that kept stores call committed */
+  KeptCommitSurvives,     /* with any disks, it has every committed entry that kept stores had */
   DeletionHasCopy,        /* intact rows and kept stores are deleted only beside an undamaged copy that reaches as far */
-  GroupResumes            /* with one wrong disk, the live replicas recover and the kept stores are deleted */
+  GroupResumes            /* with one wrong disk, the live replicas recover and the kept stores are deleted,
+                             unless a restarted peer may lack entries of the kept log */
 };
 mtype = { LogAdvancesBesideKeptStores, TrustArchivesStores, RetainedRowsAreReplaced }; /* goals */
 mtype = {
   outdated_state_wins,            /* a state that is older than its log discards that log, and the token stays */
   kept_commit_ignored,            /* a node with kept stores recovers like any empty disk */
-  kept_log_is_floor,              /* its floor includes the uncommitted entries of the kept log */
+  kept_suffix_ignored,            /* only the entries that its kept stores call committed are a floor */
+  unreadable_suffix_ignored,      /* a kept log is taken to end with its last readable entry */
+  kept_log_is_floor,              /* the kept log is a floor even beside peers whose disks are proved current */
+  lagging_copy_releases_stores,   /* kept stores are deleted for a copy that has only what they call committed */
   kept_stores_block_log,          /* it takes no snapshot's index until the kept stores are deleted */
   trust_deletes_kept_stores,      /* they are deleted for a replica that was only trusted */
   absent_voter_skips_verification /* beside a dead voter, rows are deleted for an unverified source */
@@ -53,7 +57,9 @@ typedef Replica {
   bool hasKeptStores;
   bool preventsDeletion;
   byte keptCommitIndex;
-  byte keptLastIndex
+  byte keptLastIndex;
+  bool isKeptEndUnknown; /* the damage may hide entries after keptCommitIndex */
+  byte releaseIndex      /* what a copy must have applied before the kept stores are deleted */
 }
 
 Replica replicas[REPLICAS];
@@ -114,16 +120,21 @@ inline Compact(r) {
 #define answers(r) (isLive(r) && (!replicas[r].isEmpty || counts(r)))
 #define answeredIndex(r) (answers(r) -> MAX(replicas[r].lastIndex, replicas[r].floor) : 0)
 #define bestIndex(r) MAX(replicas[r].lastIndex, MAX(answeredIndex(next(r)), answeredIndex(previous(r))))
-#define keptFloor(r) \
-  (HAS_RACE(kept_commit_ignored) -> 0 \
-   : (HAS_RACE(kept_log_is_floor) -> replicas[r].keptLastIndex : replicas[r].keptCommitIndex))
+#define keptFloor(r) (HAS_RACE(kept_commit_ignored) -> 0 : replicas[r].keptCommitIndex)
+#define keptEnd(r) \
+  (HAS_RACE(kept_commit_ignored) || HAS_RACE(kept_suffix_ignored) -> 0 \
+   : (replicas[r].isKeptEndUnknown -> (HAS_RACE(unreadable_suffix_ignored) -> 0 : 255) : replicas[r].keptLastIndex))
+#define isCurrent(r) (!isLive(r) || isRecovered(r) || replicas[r].hasToken)
+#define hasCurrentPeers(r) (isCurrent(next(r)) && isCurrent(previous(r)))
 #define hasAnyAnswer(r) (answers(next(r)) || answers(previous(r)))
 
 #define canRecover(r) \
   (replicas[r].phase == WAITING && bestIndex(r) >= keptFloor(r) \
+   && (bestIndex(r) >= keptEnd(r) || (hasCurrentPeers(r) && !HAS_RACE(kept_log_is_floor))) \
    && ((answers(next(r)) && answers(previous(r))) || (hasDeadPeer(r) && hasAnyAnswer(r))))
 inline Recover(r) {
   replicas[r].floor = bestIndex(r);
+  replicas[r].releaseIndex = (HAS_RACE(lagging_copy_releases_stores) -> 0 : MIN(keptEnd(r), replicas[r].floor));
   printf("STEP Recover node=%d floor=%d\n", r, replicas[r].floor);
   replicas[r].phase = CATCHING_UP;
   replicas[r].hasToken = false
@@ -159,7 +170,8 @@ inline FinishRecovery(r) {
   replicas[r].isEmpty = false;
   check(CommittedEntrySurvives, wrongDiskCount > 1 || hasTrusted || resumedIndex(r) >= commitIndex);
   FOR_EACH(each, REPLICAS) {
-    check(KeptCommitSurvives, resumedIndex(r) >= replicas[each].keptCommitIndex)
+    check(KeptCommitSurvives, resumedIndex(r) >= replicas[each].keptCommitIndex);
+    check(KeptCommitSurvives, hasTrusted || resumedIndex(r) >= MIN(replicas[each].keptLastIndex, commitIndex))
   }
 }
 
@@ -209,14 +221,15 @@ inline ReplaceRows(node, source) {
 /* The source has recovered, has applied its log, and has read its rows. It may be the replica itself. */
 #define canReleaseStores(r, source) \
   (replicas[r].hasKeptStores && counts(r) && isRecovered(source) \
-   && replicas[source].appliedIndex == replicas[source].lastIndex && hasCopy(source, keptFloor(r)))
+   && replicas[source].appliedIndex == replicas[source].lastIndex && hasCopy(source, keptFloor(r)) \
+   && replicas[source].appliedIndex >= replicas[r].releaseIndex)
 inline ReleaseStores(node, source) {
   printf("STEP ReleaseStores node=%d source=%d archives=%d\n", node, source, replicas[node].preventsDeletion);
   markGoal(TrustArchivesStores, replicas[node].preventsDeletion && replicas[source].lastIndex < commitIndex);
-  /* After a trust the kept log may have the only copy of entries that it does not call committed. */
   check(DeletionHasCopy,
-      replicas[node].preventsDeletion
-      || hasCopy(source, (hasTrusted -> MIN(replicas[node].keptLastIndex, commitIndex) : replicas[node].keptCommitIndex)));
+      replicas[node].preventsDeletion || hasCopy(source, MIN(replicas[node].keptLastIndex, commitIndex)));
+  replicas[node].isKeptEndUnknown = false;
+  replicas[node].releaseIndex = 0;
   replicas[node].hasKeptStores = false;
   replicas[node].preventsDeletion = false;
   replicas[node].keptCommitIndex = 0;
@@ -265,8 +278,10 @@ inline emptyStores(r) {
   (wrongDiskCount < maxWrongDisks && isStopped(0) && isStopped(1) && isStopped(2) && isLive(r) \
    && !replicas[r].hasKeptStores)
 
-inline MoveStoresAside(r) {
-  printf("STEP MoveStoresAside node=%d commit=%d last=%d\n", r, replicas[r].appliedIndex, replicas[r].lastIndex);
+inline MoveStoresAside(r, hidesEnd) {
+  printf("STEP MoveStoresAside node=%d commit=%d last=%d hides_end=%d\n", r, replicas[r].appliedIndex,
+      replicas[r].lastIndex, hidesEnd);
+  replicas[r].isKeptEndUnknown = hidesEnd;
   replicas[r].hasKeptStores = true;
   replicas[r].keptCommitIndex = replicas[r].appliedIndex;
   replicas[r].keptLastIndex = replicas[r].lastIndex;
@@ -307,7 +322,8 @@ end:
   :: ACTION(canTrust(r), Trust(r))
   :: ACTION(canFinishRecovery(r), FinishRecovery(r))
   :: ACTION(damagesRows && !hasRowDamage && replicas[r].appliedIndex > 0, DamageRows(r))
-  :: ACTION(canSpoilDisk(r), MoveStoresAside(r))
+  :: ACTION(canSpoilDisk(r), MoveStoresAside(r, false))
+  :: ACTION(canSpoilDisk(r), MoveStoresAside(r, true))
   :: ACTION(canSpoilDisk(r), InstallOldDisk(r))
   :: ACTION(canSpoilDisk(r) && replicas[r].baseIndex > 0 && HAS_RACE(outdated_state_wins),
        DiscardLogForOutdatedState(r))
@@ -315,6 +331,10 @@ end:
 }
 
 #define hasResumed(r) (!isLive(r) || (isRecovered(r) && replicas[r].hasState && !replicas[r].hasKeptStores))
+
+/* The disks could be the same if a peer's were old, so an operator must decide. */
+#define needsOperator(r) \
+  (replicas[r].phase == WAITING && !hasCurrentPeers(r) && bestIndex(r) < keptEnd(r) && !trustsDisks)
 
 init {
   byte r;
@@ -332,7 +352,8 @@ init {
   :: ACTION(!hasStopped && !damagesRows, StopAll(true))
   /* Every action makes progress, so a run ends, and its last state shows whether the group has resumed. */
   :: timeout ->
-     check(GroupResumes, wrongDiskCount > 1 || hasRowDamage || (hasResumed(0) && hasResumed(1) && hasResumed(2)));
+     check(GroupResumes, wrongDiskCount > 1 || hasRowDamage || needsOperator(0) || needsOperator(1) || needsOperator(2)
+         || (hasResumed(0) && hasResumed(1) && hasResumed(2)));
      break
   od
 }

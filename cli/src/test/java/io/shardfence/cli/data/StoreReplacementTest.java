@@ -42,9 +42,13 @@ class StoreReplacementTest {
 
     @Test
     void damagedLogIsKeptUntilAPeerHasTheRows() throws Exception {
+        // If server-2 won an election just before its kill, its log could be the longest, and its group would wait.
+        TestCluster.waitUntil(
+                "server-2 leads shard 1",
+                () -> cluster.getAdmin().getShards().getShards(1).getLeader().equals("server-2"));
         TestRows.writeRows(cluster, rows);
         waitUntilHealthy();
-        List.of("server-1", "server-2", "server-3").forEach(cluster::killNode);
+        List.of("server-2", "server-1", "server-3").forEach(cluster::killNode);
         Path segment = cluster.findLargestFile("server-2", "log", ".log");
         FaultyDisk.flipByte(segment, 0);
 

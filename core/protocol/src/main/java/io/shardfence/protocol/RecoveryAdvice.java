@@ -28,7 +28,7 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
     private static List<Integer> listMissingNodes(int node, WaitingReplica waiting) {
         if (waiting.getMissingNodesCount() > 0) {
             return waiting.getMissingNodesList();
-        } else if (waiting.getUnreachedCommitIndex() > 0) {
+        } else if (waiting.getUnreachedCommitIndex() > 0 || waiting.getBlockedByKeptLog()) {
             // All peers have answered, and only the damaged stores have the missing entries.
             return waiting.getDamagedNodesList();
         } else if (waiting.getDivergedNodesCount() > 0) {
@@ -67,8 +67,12 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                     + ", which no running replica has. To give up those acknowledged writes, stop each such node, move"
                     + " damaged/ out of its data directory, and start it";
         }
+        if (waiting.getBlockedByKeptLog()) {
+            remedy +=
+                    ". They may hold later entries than the other replicas, so check that each of those runs on its latest disk";
+        }
         return waiting.getTrustResumes()
-                ? remedy + ". If they are lost, " + TRUST_COMMAND
+                ? remedy + ". If the stores are lost, " + TRUST_COMMAND
                         + " goes on without deleting them, and may lose acknowledged data"
                 : remedy + ". If they are lost, restore a backup into a new cluster";
     }

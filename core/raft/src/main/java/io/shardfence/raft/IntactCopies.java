@@ -25,7 +25,7 @@ final class IntactCopies {
 
     private RaftAppliedState latestOfferedState = RaftAppliedState.getDefaultInstance();
 
-    private record Offer(long incarnation, long timeMs) {}
+    private record Offer(long incarnation, long timeMs, LogPosition position) {}
 
     IntactCopies(RaftGroup group, HostContext host) {
         this.group = group;
@@ -33,7 +33,12 @@ final class IntactCopies {
     }
 
     void recordOffer(int peer, RaftAppliedState state) {
-        offers.put(peer, new Offer(group.getIncarnation(peer), host.getNowMs()));
+        offers.put(
+                peer,
+                new Offer(
+                        group.getIncarnation(peer),
+                        host.getNowMs(),
+                        new LogPosition(state.getTerm(), state.getIndex())));
         if (state.getIndex() > latestOfferedState.getIndex()) {
             latestOfferedState = state;
         }
@@ -61,7 +66,10 @@ final class IntactCopies {
     }
 
     boolean hasAnyCopy() {
-        return offers.keySet().stream().anyMatch(this::hasCopyOn)
+        return offers.entrySet().stream()
+                        .anyMatch(offer -> hasCopyOn(offer.getKey())
+                                && group.recovery.supersedesKeptLog(
+                                        offer.getValue().position()))
                 || (group.recovery.hasAppliedRecoveredLog()
                         && !group.snapshotReceiver.needsSnapshot()
                         && group.applier.getAppliedIndex() >= group.keptCommits.getOwnIndex());

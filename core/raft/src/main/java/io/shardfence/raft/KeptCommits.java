@@ -13,7 +13,8 @@ import java.util.function.IntPredicate;
 
 /**
  * The last committed entry that the damaged stores of each member record. A member that has moved its stores aside recovers
- * like an empty disk, but never from logs that lack this entry. Later entries of its log are no floor: they may be on no other disk.
+ * like an empty disk, but never from logs that lack this entry. Later entries of its log may have committed too, or may be
+ * on no other disk. They are a floor unless enough peers prove that their disks are current.
  */
 final class KeptCommits {
     private final int group;
@@ -33,6 +34,11 @@ final class KeptCommits {
 
     boolean reachesOwnCommit(LogPosition position) {
         return reachesCommit(position, getOwnCommit());
+    }
+
+    /** Returns whether a log that ends at {@code position} is at least as up to date as the kept log can have been. */
+    boolean reachesOwnEnd(LogPosition position) {
+        return host.replacement == null || position.isAtLeast(host.replacement.getKeptEnd(group));
     }
 
     void addOwnCommit(RaftRecoveryRequest.Builder request) {

@@ -62,6 +62,9 @@ final class Recovery {
     /** An operator has trusted this disk, which first gives up its log for a peer's snapshot. */
     private boolean isTrustDeferred;
 
+    /** The answers would suffice for an empty disk, but one may be from an old disk that lacks entries of the kept log. */
+    private boolean isBlockedByKeptLog;
+
     private int unsyncedSaveCount;
     private int retryCount;
     private long nextRetryMs;
@@ -153,6 +156,12 @@ final class Recovery {
         return phase == Phase.CATCHING_UP || isComplete();
     }
 
+    /** Returns whether the state at {@code applied} has every committed entry of the kept log. */
+    boolean supersedesKeptLog(LogPosition applied) {
+        return group.keptCommits.reachesOwnEnd(applied)
+                || (hasEnoughAnswers() && applied.isAtLeast(getPosition(floor)));
+    }
+
     boolean mayVoteFor(LogPosition position) {
         return isComplete() || (hasEnoughAnswers() && reachesFloor(position));
     }
@@ -207,6 +216,7 @@ final class Recovery {
         waiting.addAllSilentNodes(listMissingWitnesses());
         waiting.addAllDivergedNodes(group.conflicts.listDivergedNodes(answers))
                 .setLacksSource(lacksSource() && !answers.isEmpty())
+                .setBlockedByKeptLog(isBlockedByKeptLog && !hasEnoughAnswers())
                 .setRebuildSource(group.conflicts.findRebuildSource(answers));
         describeKeptStores(waiting);
         return waiting.setTrustResumes(group.getLeader() == 0 && canTrustDisk()).build();
@@ -410,6 +420,7 @@ final class Recovery {
     /** Any sufficient set of answers is safe, so this takes the one with the lowest floor. */
     private void evaluateAnswers() {
         discardForeignCommit();
+        isBlockedByKeptLog = false;
         if (isBlockedByLog()) {
             return;
         }
@@ -427,6 +438,10 @@ final class Recovery {
                     && host.soleVoter.allowsRecovery(
                             getLatestMembership(best), best.getLastIndex() <= 1, subset.keySet())
                     && areSufficient(subset, best)) {
+                isBlockedByKeptLog = !coversKeptLog(subset, best);
+                if (isBlockedByKeptLog) {
+                    continue;
+                }
                 if (isResuming()) {
                     // These peers allow an ordinary recovery, which needs no coordinator.
                     startNewIncarnation();
@@ -436,6 +451,19 @@ final class Recovery {
                 return;
             }
         }
+    }
+
+    /** Returns whether {@code best} has every committed entry of the kept log, even if a peer's disk is old. */
+    private boolean coversKeptLog(Map<Integer, RaftRecoveryReply> subset, RaftRecoveryReply best) {
+        if (group.state.initialized || group.keptCommits.reachesOwnEnd(getPosition(best))) {
+            return true;
+        }
+        Map<Integer, RaftRecoveryReply> currentAnswers = new TreeMap<>(subset);
+        currentAnswers
+                .values()
+                .removeIf(answer -> answer.getDiskStatus() != DiskStatus.DISK_STATUS_RECOVERED
+                        && answer.getDiskStatus() != DiskStatus.DISK_STATUS_TOKEN_GRANTED);
+        return areSufficient(currentAnswers, best);
     }
 
     /** The replica may have committed a branch since it was told of that entry. */

@@ -26,10 +26,13 @@ final class StoreReplacement {
     /** It also limits the rate of restarts on a disk whose reads fail intermittently. */
     private static final long VERIFICATION_INTERVAL_MS = 15_000;
 
+    private static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+
     private final HostContext host;
     private final DamagedStores stores;
     private final Supplier<Optional<List<Integer>>> assignedGroups;
     private final Map<Integer, RaftAppliedState> keptCommits = new TreeMap<>();
+    private final Map<Integer, LogPosition> keptEnds = new TreeMap<>();
     private Phase phase = Phase.NO_KEPT_STORES;
     private long nextVerificationMs;
     private boolean deletionPrevented;
@@ -69,6 +72,11 @@ final class StoreReplacement {
         return keptCommits.getOrDefault(group, RaftAppliedState.getDefaultInstance());
     }
 
+    /** Returns an upper bound of the entries after {@link #getKeptCommit} in the kept log. No log reaches it if the damage hides that log's end. */
+    LogPosition getKeptEnd(int group) {
+        return hasKeptStores() ? keptEnds.getOrDefault(group, UNKNOWN_END) : LogPosition.EMPTY;
+    }
+
     /** After an override of recovery, no replica is known to hold all that the kept stores do. */
     void preventDeletion() {
         if (phase == Phase.KEEPING_STORES && !deletionPrevented) {
@@ -81,6 +89,7 @@ final class StoreReplacement {
     void abandonCommit(int group) {
         preventDeletion();
         keptCommits.remove(group);
+        keptEnds.put(group, LogPosition.EMPTY);
     }
 
     private void loadCommits(DamagedStores.Records records) {
@@ -91,6 +100,13 @@ final class StoreReplacement {
         records.stateValues().forEach((key, value) -> {
             RaftAppliedState applied = parseCheckpoint(value).getApplied();
             recordCommit(StorageFormat.decodeGroup(key.toByteArray()), applied.getIndex(), applied.getTerm());
+        });
+        records.logEnds().forEach((group, end) -> {
+            if (end.index() <= getKeptCommit(group).getIndex()) {
+                keptEnds.put(group, LogPosition.EMPTY);
+            } else if (end.term() != 0) {
+                keptEnds.put(group, new LogPosition(end.term(), end.index()));
+            }
         });
     }
 

@@ -107,16 +107,69 @@ class KeptStoresTest {
         }
     }
 
-    @Test
-    void uncommittedEntriesOfKeptStoresAreNoFloor() {
-        cluster.isolateNodes(1);
-        cluster.getMachine(1).proposeCommand(16);
-        cluster.scheduler.runFor(10);
-        cluster.network.unblockAllLinks();
-        List.of(1, 2, 3).forEach(cluster::crashNode);
-
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oldDiskMakesTheGroupWaitForAnEntryWhoseCommitWasNotSaved(boolean isLogEndReadable) {
+        compactLogs();
+        FakeDisk oldDisk = cluster.getNode(2).disk.copy();
+        cluster.crashNode(3);
+        cluster.commitCommands(1);
+        cluster.crashNode(1);
+        FakeDisk disk = cluster.getNode(1).disk;
+        if (!isLogEndReadable) {
+            disk.corruptLogEnd();
+        }
+        FakeDisk latestDisk = cluster.getNode(2).disk;
+        cluster.startNode(2, oldDisk);
         damageStores(1);
+        cluster.restartNode(3);
+
+        cluster.scheduler.runFor(60_000);
+
+        assertThat(cluster.findLeader(GROUP)).isNull();
+        assertThat(cluster.getNode(1).disk.getKeptDisk()).isSameAs(disk);
+        WaitingReplica waiting = cluster.getNode(1).host.getWaitingReplicas().get(0);
+        WaitingGroup advice = new RecoveryAdvice(id -> "server-" + id, id -> true).describeWait(1, waiting);
+        assertThat(advice.getMissingNodesList()).containsExactly("server-1");
+        assertThat(advice.getRemedy()).contains("may hold later entries", "--trust-disks");
+
+        cluster.startNode(2, latestDisk);
+        if (!isLogEndReadable) {
+            cluster.scheduler.runFor(5_000);
+            cluster.getNode(1).host.trustDisks();
+        }
+        expectProgress();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void uncommittedEntriesOfKeptStoresBesideCrashedPeersNeedTrustAndAreArchived(int trustedNode) {
+        writeUncommittedEntry();
+        List.of(2, 3).forEach(cluster::crashNode);
+        FakeDisk disk = damageStores(1);
         List.of(2, 3).forEach(cluster::restartNode);
+        cluster.scheduler.runFor(60_000);
+        assertThat(cluster.findLeader(GROUP)).isNull();
+
+        cluster.getNode(trustedNode).host.trustDisks();
+
+        expectProgress();
+        cluster.waitUntil(() -> cluster.getNode(1).disk.getKeptDisk() == null);
+        assertThat(cluster.getNode(1).disk.getArchivedDisk()).isSameAs(disk);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keptLogIsNoFloorBesideCurrentDisks(boolean peersShutDown) {
+        writeUncommittedEntry();
+        if (peersShutDown) {
+            List.of(2, 3).forEach(cluster::sealNode);
+            List.of(2, 3).forEach(cluster::restartNode);
+            List.of(2, 3).forEach(cluster::redeemTokens);
+        }
+
+        cluster.getNode(1).disk.corruptLogEnd();
+        damageStores(1);
 
         expectProgress();
         cluster.waitUntil(() -> cluster.getNode(1).disk.getKeptDisk() == null);
@@ -224,6 +277,15 @@ class KeptStoresTest {
         cluster.scheduler.runFor(5_000);
         assertThat(List.of(1, 2, 3))
                 .noneMatch(node -> cluster.getNode(node).host.canTrustDisk(GROUP));
+    }
+
+    /** Leaves node 1 crashed, with an entry that no peer has. */
+    private void writeUncommittedEntry() {
+        cluster.isolateNodes(1);
+        cluster.getMachine(1).proposeCommand(16);
+        cluster.scheduler.runFor(10);
+        cluster.network.unblockAllLinks();
+        cluster.crashNode(1);
     }
 
     /** Restarts the node as it does itself on damaged stores, and returns those. */

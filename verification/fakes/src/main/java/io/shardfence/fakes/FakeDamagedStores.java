@@ -31,13 +31,23 @@ public final class FakeDamagedStores implements DamagedStores {
     public Records readRecords(KeyRange stateRange) {
         FakeDisk kept = getKeptDisk();
         Map<Integer, ByteString> metadata = new TreeMap<>();
-        kept.copyDurableLog().listLogs().forEach(log -> metadata.put(log.group(), log.metadata()));
+        Map<Integer, LogEnd> logEnds = new TreeMap<>();
+        kept.copyDurableLog().listLogs().forEach(log -> {
+            metadata.put(log.group(), log.metadata());
+            int entryCount = log.terms().length;
+            if (!kept.isLogEndUnreadable()) {
+                logEnds.put(
+                        log.group(),
+                        new LogEnd(
+                                log.firstIndex() + entryCount - 1, entryCount == 0 ? 0 : log.terms()[entryCount - 1]));
+            }
+        });
         Map<ByteString, ByteString> values = new HashMap<>();
         kept.getStateHistory().getDurableImage().scan(stateRange.start(), stateRange.end(), (key, value) -> {
             values.put(ByteString.copyFrom(key), ByteString.copyFrom(value));
             return true;
         });
-        return new Records(metadata, values);
+        return new Records(metadata, logEnds, values);
     }
 
     @Override

@@ -52,6 +52,7 @@ public final class FakeDisk {
     private boolean writeStalled;
     private boolean flushHung;
     private boolean corrupt;
+    private boolean logEndUnreadable;
     private boolean blockingReadsIgnoreDamage;
 
     public FakeDisk(FakeScheduler scheduler) {
@@ -71,6 +72,7 @@ public final class FakeDisk {
         if (keptDisk != null) {
             copy.keptDisk = keptDisk.copy();
             copy.keptDisk.corrupt = keptDisk.corrupt;
+            copy.keptDisk.logEndUnreadable = keptDisk.logEndUnreadable;
             copy.archivesKeptDisk = archivesKeptDisk;
         }
         return copy;
@@ -107,7 +109,7 @@ public final class FakeDisk {
         archivesKeptDisk = true;
     }
 
-    void releaseKeptDisk() {
+    public void releaseKeptDisk() {
         archivedDisk = archivesKeptDisk ? keptDisk : null;
         keptDisk = null;
     }
@@ -198,6 +200,16 @@ public final class FakeDisk {
     /** Damages the contents for good. The next read crashes the process, and opening a store throws. */
     public void corrupt() {
         corrupt = true;
+    }
+
+    /** As {@link #corrupt}, and the damage hides where each group's log ends. */
+    public void corruptLogEnd() {
+        corrupt();
+        logEndUnreadable = true;
+    }
+
+    boolean isLogEndUnreadable() {
+        return corrupt && logEndUnreadable;
     }
 
     /** Returns the names that {@link FakeStateStore#archiveRange} was given. */

@@ -81,8 +81,13 @@ public enum Race implements KnownRace {
             "An outdated state discards its log, and keeps its token."),
     KEPT_COMMIT_IGNORED(
             Bounds.TWO_WRONG_STORES, "KeptCommitSurvives", "A node with damaged stores recovers like an empty disk."),
-    KEPT_LOG_IS_FLOOR(
-            Bounds.DAMAGED_STORES, "GroupResumes", "Recovery awaits the uncommitted entries of damaged stores."),
+    KEPT_SUFFIX_IGNORED(
+            Bounds.TWO_WRONG_STORES, "KeptCommitSurvives", "Only the commit index of damaged stores is a floor."),
+    UNREADABLE_SUFFIX_IGNORED(
+            Bounds.TWO_WRONG_STORES, "KeptCommitSurvives", "A damaged log ends with its last readable entry."),
+    LAGGING_COPY_RELEASES_STORES(
+            Bounds.DAMAGED_STORES, "DeletionHasCopy", "Damaged stores are deleted for a lagging copy."),
+    KEPT_LOG_IS_FLOOR(Bounds.DAMAGED_STORES, "GroupResumes", "Current peers must also reach the end of a damaged log."),
     KEPT_STORES_BLOCK_LOG(
             Bounds.DAMAGED_STORES, "GroupResumes", "A node with damaged stores takes no snapshot's index."),
     TRUST_DELETES_KEPT_STORES(

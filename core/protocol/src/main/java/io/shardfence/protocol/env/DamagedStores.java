@@ -29,6 +29,15 @@ public interface DamagedStores {
     /** Deletes the present stores, and restarts the node. */
     void restartWithEmptyStores();
 
-    /** The last {@link LogStore#saveMetadata metadata} of each group, and the state store's values by their keys. */
-    record Records(Map<Integer, ByteString> logMetadata, Map<ByteString, ByteString> stateValues) {}
+    /**
+     * The last {@link LogStore#saveMetadata metadata} of each group, and the state store's values by their keys. {@code logEnds}
+     * omits each group whose log may continue in an unreadable or missing record.
+     */
+    record Records(
+            Map<Integer, ByteString> logMetadata,
+            Map<Integer, LogEnd> logEnds,
+            Map<ByteString, ByteString> stateValues) {}
+
+    /** The last entry of a log. {@code term} is 0 if only the index was read. */
+    record LogEnd(long index, long term) {}
 }

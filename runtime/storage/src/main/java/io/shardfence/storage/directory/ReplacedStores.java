@@ -58,8 +58,10 @@ public final class ReplacedStores {
     }
 
     public DamagedStores.Records readKeptRecords(KeyRange stateRange) {
+        DamagedLogReader log = DamagedLogReader.readLog(keptPath.resolve(DataDirectory.LOG_DIRECTORY));
         return new DamagedStores.Records(
-                DamagedLogReader.readMetadata(keptPath.resolve(DataDirectory.LOG_DIRECTORY)),
+                log.getMetadata(),
+                log.getLogEnds(),
                 DamagedStateReader.readValues(keptPath.resolve(DataDirectory.STATE_DIRECTORY), stateRange));
     }
 

@@ -1,6 +1,7 @@
 package io.shardfence.storage.segment;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,26 +21,46 @@ public final class DamagedLogReader {
     /** Each segment begins with the metadata of all groups, so older ones matter only if these are unreadable. */
     private static final int SCANNED_SEGMENT_COUNT = 3;
 
+    private final Map<Integer, ByteString> metadata = new TreeMap<>();
+    /** A lost record may have been an entry of any group, so it clears this map. */
+    private final Map<Integer, LogEnd> logEnds = new TreeMap<>();
+
+    private int lastUnreadableOffset;
+
     private DamagedLogReader() {}
 
-    /** Returns the last readable metadata of each group, also from behind a damaged record. */
-    public static Map<Integer, ByteString> readMetadata(Path directory) {
-        Map<Integer, ByteString> metadata = new TreeMap<>();
+    /** Reads the newest segments, also behind a damaged record. */
+    public static DamagedLogReader readLog(Path directory) {
+        DamagedLogReader reader = new DamagedLogReader();
         List<Segment> segments = List.of();
         try {
             segments = LogRecovery.listSegments(directory);
         } catch (IOException e) {
             LOG.warn("cannot list {}: {}", directory, e.toString());
         }
-        for (Segment segment :
-                segments.subList(Math.max(0, segments.size() - SCANNED_SEGMENT_COUNT), segments.size())) {
+        for (int index = Math.max(0, segments.size() - SCANNED_SEGMENT_COUNT); index < segments.size(); index++) {
+            Segment segment = segments.get(index);
+            if (index > 0 && segments.get(index - 1).number != segment.number - 1) {
+                reader.logEnds.clear();
+            }
             try {
-                collectMetadata(readIntactBlocks(segment.path), segment.salt, metadata);
-            } catch (IOException e) {
-                LOG.warn("cannot open {}: {}", segment.path, e.toString());
+                reader.readSegment(directory, segment, index == segments.size() - 1);
+            } catch (IOException | StorageException e) {
+                LOG.warn("cannot read {} to its end: {}", segment.path, StorageException.describeProblem(e));
+                reader.logEnds.clear();
             }
         }
+        return reader;
+    }
+
+    /** Returns the last readable metadata of each group. */
+    public Map<Integer, ByteString> getMetadata() {
         return metadata;
+    }
+
+    /** Returns the end of each group's log that no lost record can have changed. */
+    public Map<Integer, LogEnd> getLogEnds() {
+        return logEnds;
     }
 
     /** Reads every record, and returns whether the log has a segment and no damage. */
@@ -51,31 +72,63 @@ public final class DamagedLogReader {
         }
     }
 
-    private static void collectMetadata(ByteBuffer buffer, long salt, Map<Integer, ByteString> metadata) {
-        for (int offset = 0; offset >= 0; ) {
-            LogRecord record = LogRecord.decode(buffer, offset, salt);
+    /** Throws if records may be lost after the last readable one. */
+    private void readSegment(Path directory, Segment segment, boolean isNewest) throws IOException {
+        ByteBuffer buffer = readIntactBlocks(segment.path);
+        int endOffset = 0;
+        boolean hasEndRecord = false;
+        for (int offset = 0; offset >= 0 && !hasEndRecord; ) {
+            LogRecord record = LogRecord.decode(buffer, offset, segment.salt);
             if (record == null) {
-                offset = LogRecord.findBatch(buffer, offset + 1, salt);
+                offset = LogRecord.findBatch(buffer, offset + 1, segment.salt);
                 continue;
             }
-            if (record.type() == LogRecord.Type.SAVE_METADATA || record.type() == LogRecord.Type.DECLARE_GROUP) {
-                metadata.put(
-                        record.group(), ByteString.copyFrom(record.payload().asReadOnlyByteBuffer()));
-            } else if (record.type() == LogRecord.Type.REMOVE_GROUP) {
-                metadata.remove(record.group());
+            if (offset > endOffset) {
+                logEnds.clear();
             }
+            applyRecord(record);
+            hasEndRecord = record.type() == LogRecord.Type.END_SEGMENT;
             offset += record.getSize();
+            endOffset = offset;
+        }
+        if (!hasEndRecord && (!isNewest || lastUnreadableOffset >= endOffset)) {
+            throw segment.createChecksumError(endOffset);
+        }
+        if (isNewest) {
+            try (SyncMarker marker = new SyncMarker(directory)) {
+                marker.checkExists();
+                marker.checkLogEnd(segment.getLocation(endOffset), buffer.limit());
+            }
+        }
+    }
+
+    private void applyRecord(LogRecord record) {
+        int group = record.group();
+        if (record.type() == LogRecord.Type.SAVE_METADATA || record.type() == LogRecord.Type.DECLARE_GROUP) {
+            metadata.put(group, ByteString.copyFrom(record.payload().asReadOnlyByteBuffer()));
+        }
+        switch (record.type()) {
+            case APPEND -> logEnds.put(group, new LogEnd(record.index(), record.term()));
+            case RESET -> logEnds.put(group, new LogEnd(record.index() - 1, 0));
+            case DECLARE_GROUP -> logEnds.putIfAbsent(group, new LogEnd(record.term() - 1, 0));
+            case REMOVE_GROUP -> {
+                metadata.remove(group);
+                logEnds.put(group, new LogEnd(0, 0));
+            }
+            case BEGIN_BATCH, END_SEGMENT, RELOCATE, SAVE_METADATA, COMPACT -> {}
         }
     }
 
     /** A block that the disk cannot read becomes zeros. */
-    private static ByteBuffer readIntactBlocks(Path file) throws IOException {
+    private ByteBuffer readIntactBlocks(Path file) throws IOException {
+        lastUnreadableOffset = -1;
         try (FileChannel channel = FileChannel.open(file)) {
             ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(channel.size()));
             for (int offset = 0; offset < buffer.capacity(); offset += BLOCK_BYTES) {
                 try {
                     channel.read(buffer.slice(offset, Math.min(BLOCK_BYTES, buffer.capacity() - offset)), offset);
                 } catch (IOException e) {
+                    lastUnreadableOffset = offset + BLOCK_BYTES - 1;
                     LOG.debug("cannot read offset {} of {}: {}", offset, file, e.toString());
                 }
             }

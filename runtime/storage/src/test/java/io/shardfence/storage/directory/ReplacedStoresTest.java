@@ -68,8 +68,8 @@ class ReplacedStoresTest {
 
         assertThat(stores.areKeptStoresIntact()).isFalse();
         assertThat(stores.readKeptRecords(RANGE))
-                .isEqualTo(
-                        new DamagedStores.Records(Map.of(7, LAST_VALUE), Map.of(ByteString.copyFrom(KEY), LAST_VALUE)));
+                .isEqualTo(new DamagedStores.Records(
+                        Map.of(7, LAST_VALUE), Map.of(), Map.of(ByteString.copyFrom(KEY), LAST_VALUE)));
     }
 
     @Test

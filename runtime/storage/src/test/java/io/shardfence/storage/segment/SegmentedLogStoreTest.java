@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.storage.LogModel;
 import io.shardfence.storage.StorageException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,23 @@ class SegmentedLogStoreTest {
                 assertThat(store.recover().get(0).terms()).containsExactly(1);
             }
         }
+    }
+
+    @Test
+    void damageHidesTheEndOfEachLogWithoutALaterEntry() throws IOException {
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            for (int group = 1; group <= 3; group++) {
+                store.append(group, 1, 7, PAYLOAD);
+                tasks.waitForCallback(store::sync);
+            }
+        }
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).containsOnlyKeys(1, 2, 3);
+
+        flipBit(listSegments().get(0), 2 * COMMIT_BYTES - 1);
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEqualTo(Map.of(3, new LogEnd(1, 7)));
+
+        truncateFirstSegment(COMMIT_BYTES);
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEmpty();
     }
 
     @Test

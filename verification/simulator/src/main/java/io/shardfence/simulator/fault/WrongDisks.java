@@ -5,6 +5,7 @@ import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.WaitingReplica;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.Draws;
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
 final class WrongDisks {
     private static final long COPY_INTERVAL_MS = 300;
     private static final long DAMAGE_READ_INTERVAL_MS = 200;
+    private static final long OPERATOR_INTERVAL_MS = 2_000;
     private static final int MAX_COPY_COUNT = 4;
     private static final int MIN_GROUP_SIZE = 3;
     private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
@@ -95,6 +97,8 @@ final class WrongDisks {
             }
             if (random.nextBoolean()) {
                 disk.clearCorruption();
+            } else if (node.getId() % 2 == 0) {
+                disk.corruptLogEnd();
             }
             installDisk(node, disk.moveStoresAside()).run();
         };
@@ -137,6 +141,28 @@ final class WrongDisks {
     Runnable installDisk(SimulatedNode node, FakeDisk disk) {
         damagedNodes.put(node.getInfo().getRole(), node);
         node.replaceDisk(disk);
+        superviseKeptStores(node, disk, false);
         return node::start;
+    }
+
+    /**
+     * Acts as the operator of a node that cannot rule out an old disk beside its kept stores. No other disk is wrong here, so
+     * it moves them away, and the node recovers from an empty disk without any override.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    private void superviseKeptStores(SimulatedNode node, FakeDisk disk, boolean wasBlocked) {
+        if (node.getDisk() != disk || disk.getKeptDisk() == null) {
+            return;
+        }
+        boolean isBlocked = node.isRunning()
+                && node.getRaftHost().getWaitingReplicas().stream().anyMatch(WaitingReplica::getBlockedByKeptLog);
+        if (wasBlocked && isBlocked) {
+            cluster.getTimeline().addLine(() -> "the operator moves the kept stores of " + node + " away");
+            disk.releaseKeptDisk();
+            node.replaceDisk(disk);
+            node.start();
+        } else {
+            cluster.getScheduler().schedule(OPERATOR_INTERVAL_MS, () -> superviseKeptStores(node, disk, isBlocked));
+        }
     }
 }
