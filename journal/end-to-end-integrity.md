@@ -33,5 +33,5 @@ and a leader's failure makes the donor export the rows again.
 ## Limits
 
 - The digest begins where RocksDB has decompressed a row. Damage in the donor's memory before that is not seen.
-- The keys that separate index blocks are not checked, because a sequential read does not use them.
+- A sequential read does not use the keys of the index, so they are [checked by lookups](bug-memory-1.md).
 - Damage after a recipient's read-back affects that replica alone, and is left to block checksums and the scrub.

@@ -22,7 +22,7 @@ A model checked each on 0.6.0.
 | Their ids are per node, and not every command has `--id` | The ids are recorded at the coordinators. The manual now names the commands that take none. | Reading |
 | A recreated cluster's empty backup makes `prune --keep 1` delete the real one | True. `backup` now refuses a cluster that has no rows and did not take the newest backup. Once clients have written to it, its backups are [another history](bug-nights-5.md). | Running: `BackupAfterRollbackTest` |
 | `prune` deletes the backup that an unfinished restore needs | True, and [fixed](bug-nights-4.md). | Running: `BackupAfterRollbackTest` |
-| A backup does not check a row's stored position | True: the reader's binary search could then skip rows. An upload now fails unless its rows ascend by the positions of their keys, and another replica continues. Only the scrub finds a row that has left its shard's chunks, or marks the replica. | Reading; `PartWriterTest` |
+| A backup does not check a row's stored position | True: the reader's binary search could then skip rows. An upload now fails unless its rows ascend by the positions of their keys, and another replica continues. The replica now also [checks each position itself](bug-memory-1.md). Only the scrub finds a row that has left its shard's chunks. | Reading; `PartWriterTest` |
 | `node add --data-directory` accepts another node's directory | True for another spelling or a nested one, and now exit 2. Symbolic links on the node's host are not resolved. | Running: `MembershipCommandsTest` |
 | A replayed `node remove --wait` never returns once the name is used again | True. It now waits only while the node of that name is leaving. | Reading; `MembershipCommandsTest` checks the fix |
 | A token that is refused late gives `backup` exit 3, although the backup may exist | True, and now exit 75. It has no test. | Reading |

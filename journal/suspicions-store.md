@@ -7,8 +7,8 @@ A model that audited 0.5.0 listed these from reading. Each has a verdict here.
 | `salvage` loses the rest of a `{tag}` behind a damaged block | **Fixed.** It searched only positions, and a tag has one. It now also searches the keys of the last lost position. Rows between two damaged blocks of one tag can still be skipped, and the position is reported as lost. | `SalvageTest.rowsOfATagBehindADamagedBlockAreSaved`; not run on real processes |
 | A damaged server with hundreds of groups never holds all offers at once | **Shown, and fixed.** See [below](#offers-of-many-groups). | Simulated |
 | A rebuild waits for its source's whole read; one shard without an intact peer blocks a server's rebuilds | Intended. Both keep what may be the last copy of a row, and the server's replicas are repaired elsewhere meanwhile. | Reading |
-| A flip in the donor's memory before the digest, or in an export's index before its block checksum | Not fixed. The read-back verifies the checksum of each block, so only a flip in RAM before that checksum is left. Every further check has such a moment of its own. | Reading |
-| A replica serves or copies a row that is wrong under a valid checksum | Not fixed. It needs faulty memory or a defect. Finding it earlier means comparing replicas on each read and copy, and a defect on two replicas would still win. [The limits](../docs/scrub.md#limits) say so. | Reading |
+| A flip in the donor's memory before the digest, or in an export's index before its block checksum | **The index is fixed.** The rest is the known issue [memory-1](bug-memory-1.md). | `TableWriterTest` |
+| A replica serves or copies a row that is wrong under a valid checksum | Not fixed: the known issue [memory-1](bug-memory-1.md). | `ScrubTest.rowThatIsWrongUnderAValidChecksumIsNeverServed` |
 | A store is discarded on offers up to 15 s old | No protocol excludes it: both peers can as well be damaged just after the deletion. That is three wrong disks. The rules are now model-checked and simulated. | Reading; `replacement.pml`, `IntactCopiesTest` |
 | A torn write damages bytes outside itself | Not fixed, and now a stated [assumption](../docs/guarantees.md). On one replica it is corruption or an old disk, from which the group recovers. Padding each sync to 4 KiB would not help on a device whose pages are larger. | Reading |
 | `dense-damage` misses its liveness limit | Not reproduced. Seeds 1, 2 and 3 passed on a busy machine, with 9 to 114 flips in exports alone. The cause of the failure in 0.4 is still unknown, and CI does not run the scenario. | Three runs on real processes |

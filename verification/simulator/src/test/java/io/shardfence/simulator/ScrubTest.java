@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Row;
@@ -103,6 +104,19 @@ class ScrubTest {
 
         assertThat(status.getConflictingShardCount()).isEqualTo(1);
         assertThat(status.getOutvotedReplicaCount()).isZero();
+    }
+
+    @Test
+    void rowThatIsWrongUnderAValidChecksumIsNeverServed() {
+        startCluster(3, FULL_PAGE_BYTES);
+        changeRow(getLeader(), 1);
+        ByteString wrongValue = ByteString.copyFrom(new byte[] {1});
+
+        var results = simulation.runOperations(OperationType.GET, simulation.getAllKeys());
+
+        KnownBugs.expectFailure(
+                "memory-1",
+                () -> assertThat(results).noneMatch(result -> result.value().equals(wrongValue)));
     }
 
     @Test

@@ -54,7 +54,7 @@ public final class PinnedRows implements AutoCloseable {
 
     /** Scans {@code maxBytes} of rows, and returns those of {@code minVersion} or later. */
     public void readRows(int minVersion, RowCursor from, int maxBytes, Consumer<CutPage> onPage) {
-        rows.readStorePage(from, maxBytes, page -> onPage.accept(createPage(page, minVersion)));
+        rows.readCheckedPage(from, maxBytes, page -> onPage.accept(createPage(page, minVersion)));
     }
 
     /** Returns the keys as rows with empty values. */

@@ -20,8 +20,10 @@ public final class RowSnapshot implements AutoCloseable {
     private final ChunkSpace space;
     private final List<Extent> extents;
     private final StoreSnapshot snapshot;
+    private final Consumer<String> damageListener;
 
-    RowSnapshot(KeyValueStore store, ChunkSpace space, List<Extent> extents) {
+    RowSnapshot(KeyValueStore store, ChunkSpace space, List<Extent> extents, Consumer<String> damageListener) {
+        this.damageListener = damageListener;
         this.space = space;
         this.extents = extents;
         List<KeyRange> ranges = listRanges(RowCursor.getDefaultInstance());
@@ -48,16 +50,31 @@ public final class RowSnapshot implements AutoCloseable {
         snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onPage);
     }
 
-    /** Reads a page of a long scan under the pacer, with the values as their users wrote them. */
+    /** As {@link #readCheckedPage}, with the values as their users wrote them. */
     public void readDecodedPage(RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage) {
-        readStorePage(from, maxBytes, page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
+        readCheckedPage(from, maxBytes, page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
+    }
+
+    /**
+     * Reads a page of a long scan under the pacer. No write or delete reaches a row at a wrong position, so that row may be
+     * outdated. As for a damaged block, the replica is then marked damaged, and {@code onPage} never runs.
+     */
+    void readCheckedPage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
+        readStorePage(from, maxBytes, page -> {
+            if (page.keys().stream().anyMatch(StoreKeys::hasWrongPosition)) {
+                damageListener.accept(
+                        "a backup or snapshot has read a row whose stored position is not that of its key");
+            } else {
+                onPage.accept(page);
+            }
+        });
     }
 
     void readStorePage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
         snapshot.readBulkPage(listRanges(from), maxBytes, onPage);
     }
 
-    /** As {@link #readDecodedPage}, without pacing. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
+    /** As {@link #readDecodedPage}, without pacing or a check of positions. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
     public void readIntactRows(
             RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage, Consumer<List<Row>> onDamage) {
         snapshot.readPage(

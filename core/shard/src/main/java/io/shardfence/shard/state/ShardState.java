@@ -295,7 +295,7 @@ public final class ShardState {
     }
 
     public RowSnapshot openSnapshot(List<Extent> extents) {
-        return new RowSnapshot(store, space, extents);
+        return new RowSnapshot(store, space, extents, this::reportDamage);
     }
 
     /** Returns the copy's line in a report. In states FROZEN, PREPARED and APPLIED that is a receipt. */

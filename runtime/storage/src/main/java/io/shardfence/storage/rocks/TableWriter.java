@@ -13,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
@@ -42,7 +44,12 @@ final class TableWriter implements ExportedFile, AutoCloseable {
     private final RowDigest readRows = new RowDigest();
     private final ByteBuffer keyBuffer = KEY_BUFFER.get();
     private final ByteBuffer valueBuffer = VALUE_BUFFER.get();
+    /** The index of the last row of each data block. */
+    private final BitSet blockEnds = new BitSet();
+
     private byte @Nullable [] lastKey;
+    private int rowCount;
+    private long fileByteCount;
     private long rowByteCount;
     private long pacedRowByteCount;
     private long pacedFileByteCount;
@@ -63,25 +70,21 @@ final class TableWriter implements ExportedFile, AutoCloseable {
 
     /** Adds the cursor's value under {@code key}, or returns false if the file must end before it. */
     boolean addRow(byte[] key, RowCursor cursor) throws RocksDBException {
-        if (lastKey == null) {
-            openWriter();
-        } else if (StoreSnapshot.isExportComplete(rowByteCount, maxBytes, lastKey, key)) {
+        if (lastKey != null && StoreSnapshot.isExportComplete(rowByteCount, maxBytes, lastKey, key)) {
             return false;
         }
         int valueLength = cursor.copyValue(valueBuffer);
         if (key.length <= BUFFER_BYTES && valueLength <= BUFFER_BYTES) {
+            openWriter();
             readRows.addRow(keyBuffer.clear().put(key).flip(), valueBuffer);
             writer.put(keyBuffer, valueBuffer);
+            recordRow(key);
         } else {
-            byte[] value = cursor.getValue();
-            readRows.addRow(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
-            writer.put(key, value);
+            writeRow(key, cursor.getValue());
         }
-        lastKey = key;
         rowByteCount += key.length + valueLength;
         if (rowByteCount - pacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
             // The rows took about as many bytes on the disk as they do here.
-            long fileByteCount = writer.fileSize();
             tableFiles.paceRead(fileByteCount - pacedFileByteCount, System.nanoTime() - pacedTimeNs);
             pacedTimeNs = System.nanoTime();
             pacedRowByteCount = rowByteCount;
@@ -90,11 +93,19 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         return true;
     }
 
+    void writeRow(byte[] key, byte[] value) throws RocksDBException {
+        openWriter();
+        readRows.addRow(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
+        writer.put(key, value);
+        recordRow(key);
+    }
+
     TableExport finish(byte @Nullable [] nextKey) throws RocksDBException {
         if (lastKey == null) {
             return TableExport.NO_ROWS;
         }
         writer.finish();
+        blockEnds.set(rowCount - 1);
         TableFile table = verifyRows(readRows);
         if (table == null) {
             LoggerFactory.getLogger(RocksStateStore.class)
@@ -125,7 +136,11 @@ final class TableWriter implements ExportedFile, AutoCloseable {
             reader.open(file.getPath().toString());
             try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
                 RowDigest digest = new RowDigest();
+                int rowIndex = 0;
                 for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+                    if (blockEnds.get(rowIndex++) && !canSeekCurrentRow(iterator)) {
+                        return null;
+                    }
                     digestRow(iterator, digest);
                 }
                 iterator.status();
@@ -143,7 +158,29 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         file.close();
     }
 
+    /** The file grows when a row begins a new block. */
+    private void recordRow(byte[] key) throws RocksDBException {
+        long byteCount = writer.fileSize();
+        if (byteCount != fileByteCount && rowCount > 0) {
+            blockEnds.set(rowCount - 1);
+        }
+        fileByteCount = byteCount;
+        lastKey = key;
+        rowCount++;
+    }
+
+    /** A sequential read does not use the keys of the index, so a wrong one would hide rows only from lookups. */
+    private static boolean canSeekCurrentRow(SstFileReaderIterator iterator) {
+        byte[] key = iterator.key();
+        iterator.seek(key);
+        return iterator.isValid() && Arrays.equals(iterator.key(), key);
+    }
+
+    /** Does nothing after the first row. */
     private void openWriter() {
+        if (rowCount > 0) {
+            return;
+        }
         try {
             writer.open(file.getPath().toString());
         } catch (RocksDBException e) {

@@ -1,0 +1,43 @@
+package io.shardfence.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PinnedRowsTest {
+    /** The lowest bit of the position leaves the order of the rows unchanged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rowAtAWrongPositionIsDamageAndIsNotBackedUp(boolean isUpload) {
+        FakeScheduler scheduler = new FakeScheduler(1);
+        ShardState state = new ScriptedShard(0, scheduler).state;
+        List<String> causes = new ArrayList<>();
+        state.setDamageListener(causes::add);
+        ByteString key = ByteString.copyFromUtf8("deleted");
+        state.store.put(StoreKeys.encodeKey(StoreKeys.ROW, 0, Positions.hashKey(key) ^ 1, key), new byte[1]);
+        List<Row> readRows = new ArrayList<>();
+        RowCursor start = RowCursor.getDefaultInstance();
+
+        try (PinnedRows pinned = new PinnedRows(state)) {
+            if (isUpload) {
+                pinned.readRows(
+                        0, start, 1_000, page -> readRows.addAll(page.rows().get()));
+            } else {
+                pinned.getRows()
+                        .readDecodedPage(start, 1_000, pinned.getFormat(), page -> readRows.addAll(page.rows()));
+            }
+            scheduler.runFor(10_000);
+        }
+
+        assertThat(readRows).isEmpty();
+        assertThat(causes).singleElement().asString().contains("position");
+    }
+}
