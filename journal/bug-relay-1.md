@@ -15,4 +15,6 @@ That version then failed `ClientMemoryTest` once: a client that had only waited 
 
 **Cost.** A pipelining client that has waited that long gets `UNAVAILABLE` for its first writes if another client wrote their keys, or their shard changed its leader or chunks, after the 1.5 s. With more than 16 servers, so it does for a server that the router has not heard from since such an event.
 
-**Test.** `ReadAheadTest.connectionThatCanNeitherReadNorReplyIsAbandonedUntilAReplyDrawsNoReset`, and the two tests of what counts toward the client's timeout.
+**Replaced** after [late-1](bug-late-1.md) by [proofs of a connection](connection-proofs.md), which have no 1.5 s.
+
+**Test.** `CloseDetectorTest.connectionThatCanNeitherReadNorReplyConfirmsNothing`.

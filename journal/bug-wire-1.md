@@ -19,4 +19,13 @@ then the command is that of a live client. RESP has no request id or time, and n
 
 This is by reasoning; none was built. Redis itself has the same case. The Java client does not, because it confirms its own writes.
 
+## A pipelined command whose close is lost
+
+The command has arrived, and waits behind others. The link is cut, and the client times out, closes, and writes the key elsewhere. The command then starts with 1.8 s of its own.
+
+**The part that is fixed.** If the router has replied since the cut, TCP shows that the reply is unacknowledged. No [proof](connection-proofs.md) counts then, so the remaining writes stay conditional.
+
+**Why the rest has no fix.** If the link is cut after the last reply, the router receives exactly the packets of a client that waits, while a second client writes the key. That client's write should succeed.
+The router can only refuse every overtaken write that has waited, which fails waiting clients on busy keys. A withheld byte would tell them apart, but not before the first reply, and it would delay a reply of every small pipeline.
+
 **Test.** The expected failure `verification/regressions/cases/wire_1.py`.

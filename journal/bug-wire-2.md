@@ -40,4 +40,6 @@ Live pipelines of 40,000 `SET`s beside another writer of their 100 keys got `OK`
 **Cost.** After each stall, a connection's first large input waits at least 10 ms and at most about 250. A waiting connection can hold 16 MiB more, or 32 after a long pause, within a quarter of the budget. A client that
 sends over 1.6 MB/s without waiting for replies can be disconnected after a pause of 1.5 s.
 
-**Tests.** `ReadAheadTest`, and `AbandonedWriteTest.suspendedWriteIsConfirmedOnlyIfItsCallerStillWaits`.
+**Replaced** after [late-1](bug-late-1.md) by [proofs of a connection](connection-proofs.md), which detect no stall.
+
+**Tests.** `CloseDetectorTest`, and `AbandonedWriteTest.provisionallyAbandonedWriteIsConfirmedOnlyIfItsCallerStillWaits`.

@@ -45,23 +45,22 @@ final class AbandonedWrites {
         };
     }
 
-    /** Runs when {@code write} gets its sequence. Returns false if it is abandoned, and a lower sequence may have begun later. */
-    boolean recordStart(PendingOperation write) {
+    /** Runs when {@code write} gets its sequence, and sets its {@code conflictSequence}. */
+    void recordStart(PendingOperation write) {
         lastSequence = write.sequence;
         if (startedWrites == null) {
-            return true;
+            return;
         }
         Caller caller = write.caller;
         if (caller.id == 0) {
             caller.id = ++lastCallerId;
         }
         long keyHash = Positions.hashWholeKey(write.key);
-        if (write.isAbandoned()
-                && startedWrites.getConflictTime(keyHash, caller.id, write.sequence) > caller.abandonmentSequence) {
-            return false;
+        write.conflictSequence = startedWrites.getConflictTime(keyHash, caller.id, write.sequence);
+        if (write.isAbandoned() && write.hasLocalConflict()) {
+            return;
         }
         startedWrites.addWrite(keyHash, caller.id, write.sequence, write.sequence);
-        return true;
     }
 
     /** In a large cluster it asks the servers in turn, and the replies to other operations supply most times. */

@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The origin of some writes, such as a connection. See {@link ClusterClient#abandonWrites}. */
@@ -15,20 +16,38 @@ public final class Caller {
     /** 0 until {@link AbandonedWrites} has recorded one of its writes. */
     long id;
 
-    boolean suspended;
+    /** Null unless the abandonment is provisional. */
+    private @Nullable Executor proofExecutor;
 
     /**
-     * Makes the abandonment provisional. No write of this caller is attempted or confirmed until {@link #endSuspension}.
+     * Makes the abandonment provisional: a write that may have been overtaken does not fail, but waits for a proof that the
+     * caller is still connected. {@code proofExecutor} runs a task once the abandonment has been withdrawn, finalized, or
+     * replaced by one that was prepared after the task's submission.
      */
-    public void suspendWrites() {
-        suspended = true;
+    public void makeAbandonmentProvisional(Executor proofExecutor) {
+        this.proofExecutor = proofExecutor;
     }
 
-    /** Ends any suspension, and withdraws the abandonment if {@code isWaiting}. */
-    public void endSuspension(boolean isWaiting) {
-        suspended = false;
-        if (isWaiting) {
-            abandonmentTimes = null;
+    public void withdrawAbandonment() {
+        abandonmentTimes = null;
+        proofExecutor = null;
+    }
+
+    /** Makes a provisional abandonment final. */
+    public void finalizeAbandonment() {
+        proofExecutor = null;
+    }
+
+    public boolean isProvisionallyAbandoned() {
+        return proofExecutor != null;
+    }
+
+    /** Runs {@code task} within the call, unless the abandonment is provisional. */
+    public void runAfterProof(Runnable task) {
+        if (proofExecutor == null) {
+            task.run();
+        } else {
+            proofExecutor.execute(task);
         }
     }
 }

@@ -77,7 +77,7 @@ final class DataOperations {
         this.health = health;
         this.restoreToken = restoreToken;
         this.batcher = new RequestBatcher(env);
-        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::isAwaited, this::isSuspended);
+        this.confirmations = new WriteConfirmations(env.scheduler(), batcher, this::onConfirmationRequest);
         this.abandonedWrites = new AbandonedWrites(batcher);
         this.session = env.random().nextLong();
     }
@@ -204,22 +204,26 @@ final class DataOperations {
         return write.getSession() == session ? pending.get(write.getSequence()) : null;
     }
 
-    private boolean isSuspended(WriteId write) {
+    private void onConfirmationRequest(WriteId write, int node) {
         PendingOperation operation = findOperation(write);
-        return operation != null && operation.isSuspended();
+        if (operation == null) {
+            env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
+        } else {
+            // The task must not keep the operation's value in memory.
+            operation.caller.runAfterProof(() -> confirmIfAwaited(write, node));
+        }
     }
 
-    private boolean isAwaited(WriteId write) {
+    private void confirmIfAwaited(WriteId write, int node) {
         PendingOperation operation = findOperation(write);
         if (operation != null && operation.isAbandoned()) {
             cancelOperation(operation);
         }
-        boolean awaited =
-                operation != null && operation.isAwaited(env.scheduler().getNowMs());
-        if (!awaited) {
+        if (operation != null && operation.isAwaited(env.scheduler().getNowMs())) {
+            batcher.addConfirmation(node, write, operation.caller);
+        } else {
             env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
         }
-        return awaited;
     }
 
     private @Nullable DataResult checkAdmission(ByteString key, ByteString value) {
@@ -246,9 +250,8 @@ final class DataOperations {
 
     private void startOperation(PendingOperation operation) {
         operation.sequence = nextSequence++;
-        if (operation.isWrite() && !abandonedWrites.recordStart(operation)) {
-            operation.failureCause = OVERTAKEN_CAUSE;
-            operation.cancelled = true;
+        if (operation.isWrite()) {
+            abandonedWrites.recordStart(operation);
         }
         operation.firstMapVersion = routes.getMapVersion();
         operation.epoch = epoch;
@@ -258,11 +261,11 @@ final class DataOperations {
     }
 
     private void sendAttempt(PendingOperation operation, long nowMs) {
-        if (!operation.isAwaited(nowMs)) {
-            return;
+        if (operation.isAbandoned() && operation.hasLocalConflict()) {
+            operation.failureCause = OVERTAKEN_CAUSE;
+            operation.cancelled = true;
         }
-        if (operation.isSuspended()) {
-            operation.dueMs = nowMs;
+        if (!operation.isAwaited(nowMs)) {
             return;
         }
         int shard = routes.getOwner(operation.position);
@@ -301,27 +304,35 @@ final class DataOperations {
         operation.sentMs = nowMs;
         operation.dueMs = nowMs + PeerHealth.MIN_SILENCE_TIMEOUT_MS;
         Operation.Builder attempt = Operation.newBuilder();
-        if (operation.caller.abandonmentTimes != null) {
-            attempt.setAbandonmentTime(operation.caller.abandonmentTimes.get(node));
+        attempt.setShard(shard)
+                .setKind(operation.kind)
+                .setKey(operation.key)
+                .setValue(operation.value)
+                .setSession(session)
+                .setRestoreToken(restoreToken)
+                .setSequence(operation.sequence)
+                .setSequenceFloor(pending.firstLongKey())
+                .setAttempt(operation.attempt)
+                .setMapVersion(routes.getMapVersion())
+                .setFirstMapVersion(operation.firstMapVersion)
+                .setAmbiguous(ambiguous)
+                .setEpoch(operation.epoch)
+                .setMaxValueBytes(operation.maxValueBytes)
+                .setChainStart(SetChains.getChainStart(operation));
+        addAttempt(node, operation, attempt);
+    }
+
+    /** No attempt carries a later time than the last at which its caller is known to have waited. */
+    private void addAttempt(int node, PendingOperation operation, Operation.Builder attempt) {
+        Caller caller = operation.caller;
+        if (caller.isProvisionallyAbandoned() && (operation.hasShardConflict || operation.hasLocalConflict())) {
+            batcher.addUnconfirmedWrite(node, attempt.build());
+            return;
         }
-        batcher.addOperation(
-                node,
-                attempt.setShard(shard)
-                        .setKind(operation.kind)
-                        .setKey(operation.key)
-                        .setValue(operation.value)
-                        .setSession(session)
-                        .setRestoreToken(restoreToken)
-                        .setSequence(operation.sequence)
-                        .setSequenceFloor(pending.firstLongKey())
-                        .setAttempt(operation.attempt)
-                        .setMapVersion(routes.getMapVersion())
-                        .setFirstMapVersion(operation.firstMapVersion)
-                        .setAmbiguous(ambiguous)
-                        .setEpoch(operation.epoch)
-                        .setMaxValueBytes(operation.maxValueBytes)
-                        .setChainStart(SetChains.getChainStart(operation))
-                        .build());
+        if (caller.abandonmentTimes != null) {
+            attempt.setAbandonmentTime(caller.abandonmentTimes.get(node));
+        }
+        batcher.addOperation(node, attempt.build());
     }
 
     private void onResult(int peer, PendingOperation operation, Result result, long nowMs) {
@@ -374,7 +385,8 @@ final class DataOperations {
                         nowMs);
             }
             case RESULT_CODE_UNCONFIRMED -> {
-                if (operation.isAbandoned() && !operation.isSuspended()) {
+                operation.hasShardConflict = true;
+                if (operation.isAbandoned()) {
                     onOvertaken(operation, nowMs);
                 } else {
                     retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);

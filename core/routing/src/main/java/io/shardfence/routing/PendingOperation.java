@@ -23,6 +23,11 @@ final class PendingOperation {
 
     boolean cancelled;
 
+    /** An upper bound on the lower sequences with which other callers wrote the key. */
+    long conflictSequence;
+    /** A shard has refused an attempt because another write of the key may have overtaken it. */
+    boolean hasShardConflict;
+
     /** Assigned when the operation leaves its queue in {@link SendWindows}. */
     long sequence;
     /** The window in which the first attempt holds a slot. */
@@ -81,12 +86,14 @@ final class PendingOperation {
         return !cancelled && nowMs < deadlineMs;
     }
 
+    /** Returns whether the caller's abandonment is final. */
     boolean isAbandoned() {
-        return caller.abandonmentTimes != null;
+        return caller.abandonmentTimes != null && !caller.isProvisionallyAbandoned();
     }
 
-    boolean isSuspended() {
-        return caller.suspended && isWrite();
+    /** Returns whether a write of the key with a lower sequence may have begun after the caller's abandonment. */
+    boolean hasLocalConflict() {
+        return caller.abandonmentTimes != null && conflictSequence > caller.abandonmentSequence;
     }
 
     boolean isInFlight() {

@@ -33,7 +33,15 @@ final class RequestBatcher {
     }
 
     void addOperation(int node, Operation operation) {
-        Batch batch = getBatch(node);
+        addToBatch(node, getBatch(node), operation);
+    }
+
+    /** Sends {@code write} without a confirmed time, so that its shard asks for a confirmation. */
+    void addUnconfirmedWrite(int node, Operation write) {
+        addToBatch(node, getBatchWithTime(node, 0), write);
+    }
+
+    private void addToBatch(int node, Batch batch, Operation operation) {
         batch.request.addOperations(operation);
         batch.byteCount += operation.getKey().size() + operation.getValue().size();
         if (batch.byteCount >= MAX_BATCH_BYTES || batch.request.getOperationsCount() >= Limits.MAX_BATCH_OPERATIONS) {
@@ -48,13 +56,13 @@ final class RequestBatcher {
         confirmedTimes.put(node, time);
     }
 
-    void addConfirmation(int node, WriteId write) {
-        DataRequest.Builder request = getBatch(node).request;
-        if (request.getConfirmedTime() != confirmedTimes.get(node)
-                || request.getConfirmedWritesCount() >= Limits.MAX_BATCH_OPERATIONS) {
+    /** The confirmation carries the latest time at which {@code caller} is known to have waited. */
+    void addConfirmation(int node, WriteId write, Caller caller) {
+        long time = (caller.abandonmentTimes == null ? confirmedTimes : caller.abandonmentTimes).get(node);
+        if (getBatchWithTime(node, time).request.getConfirmedWritesCount() >= Limits.MAX_BATCH_OPERATIONS) {
             sendBatch(node);
         }
-        getBatch(node).request.addConfirmedWrites(write);
+        getBatchWithTime(node, time).request.addConfirmedWrites(write);
         flushTask.request();
     }
 
@@ -72,13 +80,26 @@ final class RequestBatcher {
         flushTask.request();
     }
 
+    /** The batch may have an older time than the adopted one, which costs at most a confirmation. */
     private Batch getBatch(int node) {
         Batch batch = batches.get(node);
-        if (batch == null) {
-            batch = new Batch();
-            batch.request.setConfirmedTime(confirmedTimes.get(node));
-            batches.put(node, batch);
+        return batch == null ? startBatch(node, confirmedTimes.get(node)) : batch;
+    }
+
+    private Batch getBatchWithTime(int node, long confirmedTime) {
+        Batch batch = batches.get(node);
+        return batch == null || batch.request.getConfirmedTime() != confirmedTime
+                ? startBatch(node, confirmedTime)
+                : batch;
+    }
+
+    private Batch startBatch(int node, long confirmedTime) {
+        if (batches.containsKey(node)) {
+            sendBatch(node);
         }
+        Batch batch = new Batch();
+        batch.request.setConfirmedTime(confirmedTime);
+        batches.put(node, batch);
         return batch;
     }
 

@@ -38,6 +38,7 @@ class AbandonedWriteTest {
     private final SimulatedClient router = cluster.startClient();
     private final SimulatedClient otherRouter = cluster.startClient();
     private final List<Runnable> delayedDeliveries = new ArrayList<>();
+    private final List<Runnable> proofWaiters = new ArrayList<>();
 
     AbandonedWriteTest() {
         simulation.startCluster();
@@ -103,11 +104,7 @@ class AbandonedWriteTest {
         Caller caller = abandonCaller(router);
         expectNextWriteToSurvive(otherRouter);
 
-        simulation.requireOutcome(
-                Commands.createReshard("job", "0%..100%", List.of(recipient)), OutcomeStatus.OUTCOME_STATUS_OK);
-        simulation.requireOutcome(Commands.createStart("start"), OutcomeStatus.OUTCOME_STATUS_OK);
-        simulation.waitUntil(
-                "the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
+        moveAllChunks(recipient);
 
         assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
     }
@@ -192,22 +189,76 @@ class AbandonedWriteTest {
     /** The router has yet to read the input that tells whether the caller closed before the next write. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void suspendedWriteIsConfirmedOnlyIfItsCallerStillWaits(boolean isWaiting) {
+    void provisionallyAbandonedWriteIsConfirmedOnlyIfItsCallerStillWaits(boolean isWaiting) {
         Caller caller = new Caller();
         List<DataResult> results = new ArrayList<>();
         router.client().execute(caller, OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, results::add);
         simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
         router.client().abandonWrites(caller);
-        caller.suspendWrites();
+        caller.makeAbandonmentProvisional(proofWaiters::add);
         expectNextWriteToSurvive(otherRouter);
-        assertThat(delayedDeliveries).hasSize(1);
         assertThat(results).isEmpty();
 
-        caller.endSuspension(isWaiting);
+        if (isWaiting) {
+            caller.withdrawAbandonment();
+        } else {
+            caller.finalizeAbandonment();
+        }
+        proofWaiters.forEach(Runnable::run);
         simulation.getScheduler().runFor(100);
 
         assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).status())
                 .isEqualTo(isWaiting ? Status.NO_MATCH : Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void provisionallyAbandonedWriteNeedsAProofOnlyAfterAConflict(boolean changesRouter) {
+        Caller caller = abandonCaller(router);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.OK);
+        assertThat(proofWaiters).isEmpty();
+        expectNextWriteToSurvive(changesRouter ? otherRouter : router);
+
+        expectSetToAwaitAProof(caller);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void provisionallyAbandonedWriteNeedsAProofAfterTheNextOneHasMovedWithItsChunk(int recipient) {
+        Caller caller = abandonCaller(router);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        expectNextWriteToSurvive(otherRouter);
+        moveAllChunks(recipient);
+
+        expectSetToAwaitAProof(caller);
+    }
+
+    private void expectSetToAwaitAProof(Caller caller) {
+        List<DataResult> results = new ArrayList<>();
+        router.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, TIMEOUT_MS, results::add);
+        simulation.getScheduler().runFor(1_000);
+        assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).value())
+                .isEqualTo(VALUE);
+
+        simulation.getScheduler().repeat(10, () -> {
+            caller.withdrawAbandonment();
+            router.client().abandonWrites(caller);
+            caller.makeAbandonmentProvisional(proofWaiters::add);
+            proofWaiters.forEach(Runnable::run);
+            proofWaiters.clear();
+        });
+        simulation.waitUntil("the SET ends", () -> !results.isEmpty());
+
+        assertThat(results).extracting(DataResult::status).containsExactly(Status.OK);
+    }
+
+    private void moveAllChunks(int recipient) {
+        simulation.requireOutcome(
+                Commands.createReshard("job", "0%..100%", List.of(recipient)), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.requireOutcome(Commands.createStart("start"), OutcomeStatus.OUTCOME_STATUS_OK);
+        simulation.waitUntil(
+                "the job commits", () -> simulation.getCommittedState().getMapVersion() > 0);
     }
 
     private Caller abandonCaller(SimulatedClient client) {

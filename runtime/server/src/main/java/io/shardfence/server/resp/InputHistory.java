@@ -19,8 +19,12 @@ final class InputHistory {
         lastInputTick = monitor.getTickCount();
     }
 
+    boolean hasRecentInput() {
+        return monitor.getTickCount() - lastInputTick < MIN_WAIT_TICK_COUNT;
+    }
+
     /** Returns whether input that ends now does so too soon after its last command for a timeout. */
     boolean endsPromptly() {
-        return monitor.getTickCount() - lastInputTick < MIN_WAIT_TICK_COUNT && !monitor.wasPaused();
+        return hasRecentInput() && !monitor.wasPaused();
     }
 }

@@ -11,9 +11,6 @@ final class LoopMonitor {
     /** Below the shortest default timeout of a stock client, which is Jedis's 2 s. */
     static final long MIN_PAUSE_MS = 1_500;
 
-    /** A tick that is this late shows a stall, in which a client with a short timeout may have given up. */
-    static final long MIN_STALL_MS = 50;
-
     /** Long enough to accept and read every connection that waited during a pause. */
     private static final int RECOVERY_TICK_COUNT = 40;
 
@@ -21,15 +18,11 @@ final class LoopMonitor {
     private List<Runnable> pollWaiters = new ArrayList<>();
     private long tickCount;
     private long lastTickNs;
-    private long previousTickNs;
     private long recoveredTickCount;
-    private long stallCount;
-    private long lastStallTickCount = -RECOVERY_TICK_COUNT;
 
     LoopMonitor(EventExecutor executor) {
         this.executor = executor;
         lastTickNs = executor.ticker().nanoTime();
-        previousTickNs = lastTickNs;
         var unused = executor.scheduleWithFixedDelay(
                 this::runTick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -43,21 +36,6 @@ final class LoopMonitor {
     boolean wasPaused() {
         return tickCount < recoveredTickCount
                 || executor.ticker().nanoTime() - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS);
-    }
-
-    /** Returns a time before the previous poll, after which any input arrived that the present poll is the first to show. */
-    long getEarliestArrivalNs() {
-        return previousTickNs;
-    }
-
-    /** Includes a stall that has just ended. Every pause is a stall too. */
-    long getStallCount() {
-        return isTickLate(executor.ticker().nanoTime()) ? stallCount + 1 : stallCount;
-    }
-
-    /** Returns the stall count from before any stall during which a connection that is accepted now may have been opened. */
-    long getStallCountBeforeAccept() {
-        return tickCount < lastStallTickCount + RECOVERY_TICK_COUNT ? stallCount - 1 : stallCount;
     }
 
     /** Runs {@code task} after a poll for input that begins after this call, and so shows every earlier close. */
@@ -75,21 +53,12 @@ final class LoopMonitor {
         var unused = executor.schedule(() -> tasks.forEach(Runnable::run), 0, TimeUnit.NANOSECONDS);
     }
 
-    private boolean isTickLate(long nowNs) {
-        return nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(TICK_INTERVAL_MS + MIN_STALL_MS);
-    }
-
     private void runTick() {
         long nowNs = executor.ticker().nanoTime();
         tickCount++;
-        if (isTickLate(nowNs)) {
-            stallCount++;
-            lastStallTickCount = tickCount;
-        }
         if (nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS)) {
             recoveredTickCount = tickCount + RECOVERY_TICK_COUNT;
         }
-        previousTickNs = lastTickNs;
         lastTickNs = nowNs;
     }
 }

@@ -34,7 +34,7 @@ final class OperationWindow {
                     + " QUIT instead");
 
     private final Keyspace keyspace;
-    private final Caller caller = new Caller();
+    private final Caller caller;
     private final ConnectionMemory memory;
     private final Runnable onProgress;
     /** The keys that have an unfinished operation. */
@@ -45,14 +45,14 @@ final class OperationWindow {
 
     private final Map<QueuedOperation, Cancellable> runningWrites = new HashMap<>();
     private boolean writesCancelled;
-    private boolean suspended;
     private boolean closed;
     private long nextIndex;
     private int operationCount;
     private int recentValueBytes;
 
-    OperationWindow(Keyspace keyspace, ConnectionMemory memory, Runnable onProgress) {
+    OperationWindow(Keyspace keyspace, Caller caller, ConnectionMemory memory, Runnable onProgress) {
         this.keyspace = keyspace;
+        this.caller = caller;
         this.memory = memory;
         this.onProgress = onProgress;
     }
@@ -97,33 +97,12 @@ final class OperationWindow {
             QueuedOperation operation = ready.element();
             if (closed || (writesCancelled && operation.isWrite())) {
                 ready.remove().finishOperation(CANCELLED_RESULT);
-            } else if (!suspended && operation.reserveMemory()) {
+            } else if (operation.reserveMemory()) {
                 ready.remove().startOperation();
             } else {
                 return;
             }
         }
-    }
-
-    /**
-     * Lets the writes of this connection, present or future, take effect only ahead of all that have begun since
-     * {@code abandonment} was prepared.
-     */
-    void abandonWrites(Consumer<Caller> abandonment) {
-        abandonment.accept(caller);
-    }
-
-    /** As {@link #abandonWrites}, but no write makes an attempt until {@link #endSuspension}. */
-    void suspendWrites(Consumer<Caller> abandonment) {
-        abandonWrites(abandonment);
-        caller.suspendWrites();
-        suspended = true;
-    }
-
-    /** The writes stay abandoned unless {@code isClientWaiting}. */
-    void endSuspension(boolean isClientWaiting) {
-        caller.endSuspension(isClientWaiting);
-        suspended = false;
     }
 
     /** Lets no write of this connection, present or future, make another attempt. */

@@ -1,18 +1,30 @@
 package io.shardfence.server.resp;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.shardfence.transport.MemoryBudget.ClientWait;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one connection's replies in the order of their commands, and accounts for them until they are sent. */
+/**
+ * Writes one connection's replies in the order of their commands, and accounts for them until they are sent.
+ *
+ * <p>RESP has no byte that a client ignores. So the last bytes before an unanswered command can be withheld as probes for
+ * {@link CloseDetector}.
+ */
 final class ReplyQueue {
     /** Applies while the socket accepts all output. */
     private static final int MAX_REPLY_COUNT = 4_096;
     /** Replies are encoded only about this far ahead of the socket. */
     private static final int WRITE_BATCH_BYTES = 256 << 10;
+
+    /** The length of the shortest reply, so that a shallow pipeline has only one delayed reply. */
+    private static final int MIN_PROBE_COUNT = 3;
+
+    private static final int MAX_PROBE_COUNT = 64;
+    private static final int COMMANDS_PER_PROBE = 8;
 
     private final Channel channel;
     private final ConnectionMemory memory;
@@ -20,6 +32,9 @@ final class ReplyQueue {
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
     /** The parts of the replies that are next in order. */
     private final ArrayDeque<Reply.Part> parts = new ArrayDeque<>();
+
+    /** The withheld end of the encoded replies. */
+    private byte[] probes = new byte[0];
 
     private int writingBytes;
     private long writeCount;
@@ -64,7 +79,7 @@ final class ReplyQueue {
 
     /** Returns whether every reserved reply has been sent. */
     boolean isEmpty() {
-        return slots.isEmpty() && parts.isEmpty() && writingBytes == 0;
+        return slots.isEmpty() && parts.isEmpty() && probes.length == 0 && writingBytes == 0;
     }
 
     /** Returns whether the socket has not accepted all that was written. */
@@ -76,11 +91,30 @@ final class ReplyQueue {
         return writeCount;
     }
 
-    /** Writes one batch. On a closed channel the write fails, which releases its bytes just the same. */
-    void writeReadyReplies() {
+    /**
+     * Writes one batch. On a closed channel the write fails, which releases its bytes just the same. If {@code needsProbes},
+     * it withholds some bytes while a further reply is due, as it is if {@code hasUnparsedInput}.
+     */
+    void writeReadyReplies(boolean needsProbes, boolean hasUnparsedInput) {
         int byteCount = writingBytes < WRITE_BATCH_BYTES ? collectParts() : 0;
+        int probeCount = needsProbes && (hasUnparsedInput || !slots.isEmpty())
+                ? Math.max(MIN_PROBE_COUNT, Math.min(MAX_PROBE_COUNT, slots.size() / COMMANDS_PER_PROBE))
+                : 0;
         if (byteCount > 0) {
-            writeBatch(byteCount);
+            writeBatch(byteCount, probeCount);
+        } else if (probeCount == 0 && !isWriting()) {
+            writeProbes(0);
+        }
+    }
+
+    /** Writes one withheld byte, if there is any. */
+    void writeProbe() {
+        writeProbes(probes.length - 1);
+    }
+
+    private void writeProbes(int remainingCount) {
+        if (probes.length > 0) {
+            writeOutput(channel.alloc().ioBuffer(probes.length).writeBytes(probes), remainingCount, 0);
         }
     }
 
@@ -102,17 +136,24 @@ final class ReplyQueue {
         return byteCount;
     }
 
-    private void writeBatch(int expectedBytes) {
+    private void writeBatch(int expectedBytes, int probeCount) {
         int firstPartBytes = parts.element().getByteCount();
-        ByteBuf output = channel.alloc().ioBuffer(Math.max(firstPartBytes, expectedBytes));
+        ByteBuf output = channel.alloc().ioBuffer(probes.length + Math.max(firstPartBytes, expectedBytes));
+        output.writeBytes(probes);
         long memoryBytes = 0;
         do {
             Reply.Part part = parts.remove();
             part.writeTo(output);
             memoryBytes += part.getMemoryBytes();
         } while (!parts.isEmpty() && parts.element().getByteCount() <= output.writableBytes());
-        int byteCount = output.readableBytes();
-        long releasedBytes = memoryBytes;
+        writeOutput(output, Math.min(probeCount, output.readableBytes() - 1), memoryBytes);
+    }
+
+    /** Writes all but the last {@code probeCount} bytes of {@code output}. */
+    private void writeOutput(ByteBuf output, int probeCount, long releasedBytes) {
+        int byteCount = output.readableBytes() - probeCount;
+        probes = ByteBufUtil.getBytes(output, byteCount, probeCount);
+        output.writerIndex(byteCount);
         writingBytes += byteCount;
         writeCount++;
         memory.hasUnsentOutput = true;

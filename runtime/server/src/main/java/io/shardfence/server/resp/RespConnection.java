@@ -30,6 +30,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(RespConnection.class);
 
     private static final int MAX_READ_BYTES = 16 << 10;
+    /** Enough for the smallest buffer to grow, so that a poll either empties the socket or shows a backlog. */
+    private static final int MAX_READS_PER_POLL = 3;
     /** Reading stops at this much unparsed input, or at MAX_READ_BYTES before AUTH and once a quarter of the budget is used. */
     private static final int MAX_INPUT_BYTES = 128 << 10;
 
@@ -50,6 +52,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final ReplyQueue replies;
     private final InputHistory history;
     private final ReadAhead readAhead;
+    private final CloseDetector closeDetector;
+    private final Caller caller = new Caller();
     private final Runnable cancellation = this::abortConnection;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private int countedInputBytes;
@@ -71,37 +75,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private final class ReadAheadListener implements ReadAhead.Listener {
         @Override
-        public int getInputBytes() {
-            return input.readableBytes();
-        }
-
-        @Override
-        public void onDrainStarted() {
-            window.suspendWrites(prepareAbandonment());
-            turnTrigger.run();
-        }
-
-        @Override
-        public void onDrainEnded(boolean mayHaveClosed) {
-            if (mayHaveClosed) {
-                abortConnection();
-            }
-            window.endSuspension(!mayHaveClosed && !readAhead.isSuspected());
-            turnTrigger.run();
+        public ByteBuf getInput() {
+            return input;
         }
 
         @Override
         public void onReadAheadStarted() {
             turnTrigger.run();
-        }
-
-        @Override
-        public void onSuspicionChanged() {
-            if (readAhead.isSuspected()) {
-                window.abandonWrites(prepareAbandonment());
-            } else if (!readAhead.isDraining()) {
-                window.endSuspension(true);
-            }
         }
 
         @Override
@@ -124,10 +104,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
         this.dispatcher = new CommandDispatcher(router.keyspace(), handshake);
         this.parser = new RequestParser(memory);
-        this.window = new OperationWindow(router.keyspace(), memory, turnTrigger);
+        this.window = new OperationWindow(router.keyspace(), caller, memory, turnTrigger);
         this.replies = new ReplyQueue(channel, memory, turnTrigger);
         this.history = new InputHistory(router.monitor());
-        this.readAhead = new ReadAhead(channel, router, replies, new ReadAheadListener());
+        this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());
+        this.closeDetector =
+                new CloseDetector(channel, router.monitor(), replies, caller, this::prepareAbandonment, turnTrigger);
     }
 
     /** Answers the commands that have started, and then closes. */
@@ -140,7 +122,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         router.monitor().runAfterNextPoll(() -> backlogAbandonment = null);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2 << 10, MAX_READ_BYTES));
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2 << 10, MAX_READ_BYTES)
+                        .maxMessagesPerRead(MAX_READS_PER_POLL));
+        channel.pipeline().addFirst(closeDetector);
         // There is no idle timeout, so a client whose host has failed would count toward the connection limit for ever.
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (!handshake.isAuthenticated()) {
@@ -168,7 +153,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 ? MAX_INPUT_BYTES
                 : MAX_READ_BYTES;
         boolean isFull = input.readableBytes() >= maxInputBytes;
-        readAhead.recordInput(byteCount, isFull || unpolledBytes >= ReadAhead.MIN_BACKLOG_BYTES);
         if (hasExcessInput()) {
             abortConnection();
         } else if (isFull && !shouldReadAhead()) {
@@ -200,7 +184,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             closing = true;
             window.close();
         }
-        endReadAhead();
+        endInputChecks();
         memory.close();
         updateClosedConnections();
         turnTrigger.run();
@@ -225,20 +209,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void endInput() {
         inputEnded = true;
-        endReadAhead();
+        endInputChecks();
         if (!history.endsPromptly()) {
             window.cancelWrites();
         } else if (!isIdle()) {
             abandoned = true;
-            window.abandonWrites(prepareAbandonment());
+            prepareAbandonment().accept(caller);
         }
     }
 
-    /** The writes of a draining connection stay abandoned as of the start of its drain. */
-    private void endReadAhead() {
-        if (readAhead.isDraining()) {
-            window.endSuspension(false);
-        }
+    private void endInputChecks() {
+        closeDetector.close();
         readAhead.close();
     }
 
@@ -249,19 +230,24 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean shouldReadAhead() {
-        return readAhead.shouldRead() && handshake.isAuthenticated();
+        return readAhead.shouldRead(closeDetector.needsProof()) && handshake.isAuthenticated();
     }
 
     private void setReading(boolean isReading) {
         channel.config().setAutoRead(isReading);
         if (!isReading) {
+            closeDetector.suspectClose();
             readAhead.onReadingStopped();
         }
     }
 
     /** Returns whether all input has been answered. */
     private boolean isIdle() {
-        return replies.isEmpty() && !input.isReadable() && parser.isBetweenCommands();
+        return replies.isEmpty() && !hasUnparsedInput();
+    }
+
+    private boolean hasUnparsedInput() {
+        return input.isReadable() || !parser.isBetweenCommands();
     }
 
     /** Before TLS 1.3 the client's close_notify closes both directions. */
@@ -286,6 +272,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             turnTrigger.run();
         } else {
             channel.config().setAutoRead(true);
+            closeDetector.startChecks();
         }
     }
 
@@ -306,9 +293,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                     || shouldReadAhead()
                     || (!readDelayed && ((needsInput && unpolledBytes < MAX_READ_BYTES) || !input.isReadable())));
         }
-        replies.writeReadyReplies();
-        readAhead.finishTurn();
-        boolean isInsideCommand = needsInput && (input.isReadable() || !parser.isBetweenCommands());
+        writeReplies();
+        closeDetector.startChecks();
+        boolean isInsideCommand = needsInput && hasUnparsedInput();
         memory.bytes.setClientWait(
                 replies.isWriting() ? ClientWait.OUTPUT : isInsideCommand ? ClientWait.INPUT : ClientWait.NONE);
         memory.finishTurn();
@@ -316,6 +303,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             var unused = channel.close();
         }
         updateClosedConnections();
+    }
+
+    private void writeReplies() {
+        long writeCount = replies.getWriteCount();
+        replies.writeReadyReplies(closeDetector.hasBacklog(), !closing && hasUnparsedInput());
+        // The remaining commands may outlast the client's timeout, and only these replies can show that its link is
+        // cut.
+        if (replies.getWriteCount() != writeCount && !history.hasRecentInput() && !isIdle()) {
+            closeDetector.suspectClose();
+        }
     }
 
     private void updateClosedConnections() {
@@ -340,15 +337,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             Request request = parsePolledInput();
             if (request == null) {
                 closing = inputEnded && unpolledBytes == 0 && !parser.isAwaitingMemory();
-                if (!closing || (!input.isReadable() && parser.isBetweenCommands())) {
+                if (!closing || !hasUnparsedInput()) {
                     return !parser.isAwaitingMemory();
                 }
                 request = new Request.Malformed("the input ended inside a command");
             }
             memory.bytes.recordProgress(ClientWait.INPUT);
-            if (!input.isReadable()) {
-                readAhead.onInputExhausted();
-            }
             Execution execution = createExecution(request);
             startingCommand = new StartingCommand(
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
@@ -364,11 +358,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return request;
     }
 
-    /** A client without credentials gets no memory for replies that it does not read, nor for a drain. */
+    /** A client without credentials gets no memory for replies that it does not read. */
     private boolean hasCapacity() {
-        return window.hasCapacity()
-                && replies.hasCapacity()
-                && (handshake.isAuthenticated() ? !readAhead.isDraining() : !replies.isWriting());
+        return window.hasCapacity() && replies.hasCapacity() && (handshake.isAuthenticated() || !replies.isWriting());
     }
 
     /** Frees the input that was parsed, or that will not be. */

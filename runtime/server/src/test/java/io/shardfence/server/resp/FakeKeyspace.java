@@ -14,9 +14,11 @@ import io.shardfence.routing.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -28,6 +30,9 @@ final class FakeKeyspace implements Keyspace {
 
     final TreeMap<RowCursor, ByteString> rows = new TreeMap<>(ROW_ORDER);
     final Map<String, Status> failingKeys = new HashMap<>();
+    /** Another client writes these keys, so that each write of them needs a confirmation. */
+    final Set<String> contendedKeys = new HashSet<>();
+
     int cancelledCount;
     int abandonmentCount;
     long logicalTime;
@@ -54,10 +59,15 @@ final class FakeKeyspace implements Keyspace {
             int maxValueBytes,
             Consumer<DataResult> callback) {
         long sequence = ++lastSequence;
-        pending.add(() -> {
+        Runnable operation = () -> {
             DataResult result = applyOperation(kind, key, value, sequence);
             callback.accept(result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
-        });
+        };
+        if (contendedKeys.contains(key.toStringUtf8())) {
+            caller.runAfterProof(() -> pending.add(operation));
+        } else {
+            pending.add(operation);
+        }
         return () -> cancelledCount++;
     }
 

@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.SocketBudget;
+import java.util.concurrent.TimeUnit;
 
 /** One connection to a RespServer, without a socket. A string holds one byte in each character. */
 final class TestConnection {
@@ -36,6 +37,18 @@ final class TestConnection {
 
     static String encodeBulk(String value) {
         return "$" + value.length() + "\r\n" + value + "\r\n";
+    }
+
+    void stallLoop(long durationMs) {
+        channel.advanceTimeBy(durationMs, TimeUnit.MILLISECONDS);
+        channel.runPendingTasks();
+        channel.runPendingTasks();
+    }
+
+    void runLoop(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            stallLoop(1);
+        }
     }
 
     void blockOutput() {

@@ -1,0 +1,168 @@
+package io.shardfence.server.resp;
+
+import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.transport.MemoryBudget;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each call of sendBytes is one poll. A write of the contended key becomes pending only once it is confirmed. */
+class CloseDetectorTest {
+    private static final int COMMAND_COUNT = 200;
+    private static final String WRITE = encodeCommand("SET", "key", "v".repeat(1_000));
+    private static final String CONTENDED_WRITE = encodeCommand("SET", "contended", "v".repeat(1_000));
+    /** Fills a receive window, so that a close may wait behind it. */
+    private static final String PIPELINE = CONTENDED_WRITE.repeat(COMMAND_COUNT);
+
+    private static final String OK = "+OK\r\n";
+    private static final long PROOF_MS = 3 * CloseDetector.MIN_INTERVAL_MS;
+
+    private final TestConnection connection = new TestConnection(1, null);
+    private final FakeKeyspace keyspace = connection.keyspace;
+
+    CloseDetectorTest() {
+        keyspace.contendedKeys.add("contended");
+        connection.runLoop(1);
+    }
+
+    @AfterEach
+    void releaseBuffers() {
+        connection.channel.finishAndReleaseAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30, 300, LoopMonitor.MIN_PAUSE_MS})
+    void backlogIsConfirmedOnlyOnceTheSocketStaysEmpty(long stallMs) {
+        connection.stallLoop(stallMs);
+        for (int index = 0; index < 3; index++) {
+            connection.sendBytes(PIPELINE);
+            connection.runLoop(CloseDetector.MIN_INTERVAL_MS / 2);
+            assertThat(keyspace.getPendingCount()).isZero();
+        }
+
+        connection.runLoop(PROOF_MS);
+
+        assertThat(connection.readReplies()).isEqualTo(OK.repeat(3 * COMMAND_COUNT));
+    }
+
+    @Test
+    void backlogOfAPauseIsCancelledIfItEndsWithAClose() {
+        connection.stallLoop(LoopMonitor.MIN_PAUSE_MS);
+        connection.sendBytes(PIPELINE);
+        assertThat(connection.readReplies()).isEmpty();
+
+        connection.sendLastBytes(PIPELINE);
+
+        assertThat(keyspace.cancelledCount).isEqualTo(COMMAND_COUNT);
+        assertThat(connection.readReplies().lines().skip(COMMAND_COUNT))
+                .hasSize(COMMAND_COUNT)
+                .allMatch(reply -> reply.startsWith("-UNAVAILABLE"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300})
+    void backlogThatEndsWithACloseIsAbandonedAsOfItsFirstPoll(long stallMs) {
+        connection.stallLoop(stallMs);
+        connection.sendBytes(WRITE.repeat(COMMAND_COUNT));
+        keyspace.logicalTime = 1;
+
+        connection.sendLastBytes(WRITE.repeat(COMMAND_COUNT));
+
+        assertThat(connection.readReplies()).isEqualTo(OK.repeat(2 * COMMAND_COUNT));
+        assertThat(keyspace.firstAbandonmentTime).isZero();
+    }
+
+    @Test
+    void writeWithoutABacklogOrWithoutAConflictDoesNotWait() {
+        connection.stallLoop(300);
+
+        assertThat(connection.exchangeBytes(CONTENDED_WRITE)).isEqualTo(OK);
+        assertThat(connection.exchangeBytes(WRITE.repeat(COMMAND_COUNT))).isEqualTo(OK.repeat(COMMAND_COUNT));
+    }
+
+    @Test
+    void connectionThatCanNeitherReadNorReplyConfirmsNothing() {
+        preventReadingAhead();
+        connection.sendBytes(PIPELINE.repeat(7));
+
+        connection.runLoop(5_000);
+
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    @Test
+    void earlierReplyIsNoProofForALaterWrite() {
+        preventReadingAhead();
+        // The writes wait for the GET, which stands for an operation on a shard without a quorum.
+        keyspace.contendedKeys.clear();
+        connection.sendBytes("PING\nGET contended\n" + PIPELINE.repeat(7));
+        connection.runLoop(500);
+        keyspace.contendedKeys.add("contended");
+
+        assertThat(connection.readReplies()).doesNotContain("+OK");
+        assertThat(keyspace.rows).isEmpty();
+    }
+
+    @Test
+    void withheldBytesProveAClientWhoseInputCannotBeRead() {
+        preventReadingAhead();
+        StringBuilder output = new StringBuilder(connection.exchangeBytes("PING\n" + PIPELINE.repeat(20)));
+        assertThat(keyspace.getPendingCount()).isZero();
+        keyspace.logicalTime = 1;
+
+        connection.runLoop(CloseDetector.MIN_INTERVAL_MS * 3 / 2);
+
+        assertThat(keyspace.getPendingCount()).isPositive();
+        assertThat(keyspace.abandonmentTime)
+                .as("the time from before the probe")
+                .isZero();
+        for (int round = 0; round < 5; round++) {
+            output.append(connection.readReplies());
+            connection.runLoop(PROOF_MS);
+        }
+        assertThat(output).hasToString("+PONG\r\n" + OK.repeat(20 * COMMAND_COUNT));
+    }
+
+    @Test
+    void inputBeyondBothSocketBuffersIsAProof() {
+        int sentBytes = 0;
+        for (; keyspace.getPendingCount() == 0; sentBytes += PIPELINE.length()) {
+            assertThat(connection.channel.config().isAutoRead()).isTrue();
+            connection.sendBytes(PIPELINE);
+            connection.runLoop(2);
+        }
+
+        assertThat(sentBytes).isGreaterThan(CloseDetector.MAX_SEND_BUFFER_BYTES);
+    }
+
+    @Test
+    void replyBeforeAnIncompleteCommandIsSentWhole() {
+        String output = connection.exchangeBytes(WRITE.repeat(COMMAND_COUNT) + "GET");
+
+        connection.runLoop(PROOF_MS);
+
+        assertThat(output + connection.readReplies()).isEqualTo(OK.repeat(COMMAND_COUNT));
+    }
+
+    @Test
+    void singleWriteThatWaitedForMemoryIsConfirmedOnceItsSocketStaysEmpty() {
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        assertThat(other.reserveBytes(connection.budget.getLimitBytes())).isTrue();
+        connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(50_000)));
+        connection.runLoop(2_000);
+
+        other.addBytes(-connection.budget.getLimitBytes());
+        connection.runLoop(1);
+        assertThat(keyspace.getPendingCount()).isZero();
+        connection.runLoop(PROOF_MS);
+
+        assertThat(connection.readReplies()).isEqualTo(OK);
+    }
+
+    private void preventReadingAhead() {
+        connection.budget.openAccount(() -> {}, () -> {}).addBytes(connection.budget.getLimitBytes() / 4);
+    }
+}
