@@ -19,6 +19,10 @@ final class LoopMonitor {
     private long tickCount;
     private long lastTickNs;
     private long recoveredTickCount;
+    /** The sum of the pauses before the last tick. */
+    private long pausedNs;
+    /** The same without the pauses whose input may still be unread. */
+    private long recoveredPausedNs;
 
     LoopMonitor(EventExecutor executor) {
         this.executor = executor;
@@ -34,8 +38,23 @@ final class LoopMonitor {
 
     /** Returns whether the input that is read now may have arrived during a pause of the process. */
     boolean wasPaused() {
-        return tickCount < recoveredTickCount
-                || executor.ticker().nanoTime() - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS);
+        return getPausedNs() > recoveredPausedNs;
+    }
+
+    /** Returns the sum of all pauses, including one that has just ended. */
+    long getPausedNs() {
+        return sumPausesUntil(executor.ticker().nanoTime());
+    }
+
+    /** Returns the sum of the pauses that preceded the arrival of the input that is read now. */
+    long getPausedNsBeforeInput() {
+        return recoveredPausedNs;
+    }
+
+    /** Returns the time on a clock that stops during pauses. */
+    long getRunningNs() {
+        long nowNs = executor.ticker().nanoTime();
+        return nowNs - sumPausesUntil(nowNs);
     }
 
     /** Runs {@code task} after a poll for input that begins after this call, and so shows every earlier close. */
@@ -53,11 +72,19 @@ final class LoopMonitor {
         var unused = executor.schedule(() -> tasks.forEach(Runnable::run), 0, TimeUnit.NANOSECONDS);
     }
 
+    private long sumPausesUntil(long nowNs) {
+        long intervalNs = nowNs - lastTickNs;
+        return intervalNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS) ? pausedNs + intervalNs : pausedNs;
+    }
+
     private void runTick() {
         long nowNs = executor.ticker().nanoTime();
         tickCount++;
-        if (nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_PAUSE_MS)) {
+        if (sumPausesUntil(nowNs) > pausedNs) {
+            pausedNs = sumPausesUntil(nowNs);
             recoveredTickCount = tickCount + RECOVERY_TICK_COUNT;
+        } else if (tickCount >= recoveredTickCount) {
+            recoveredPausedNs = pausedNs;
         }
         lastTickNs = nowNs;
     }

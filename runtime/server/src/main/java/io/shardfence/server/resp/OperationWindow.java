@@ -33,7 +33,13 @@ final class OperationWindow {
             "the write was not applied, because its client closed the connection before the reply; end a script with"
                     + " QUIT instead");
 
+    private static final DataResult EXPIRED_RESULT = DataResult.createFailure(
+            DataResult.Status.UNAVAILABLE,
+            "the write was not applied, because an outage may have kept it waiting for " + OutageClock.MAX_WAIT_SECONDS
+                    + " s");
+
     private final Keyspace keyspace;
+    private final OutageClock outageClock;
     private final Caller caller;
     private final ConnectionMemory memory;
     private final Runnable onProgress;
@@ -50,9 +56,11 @@ final class OperationWindow {
     private int operationCount;
     private int recentValueBytes;
 
-    OperationWindow(Keyspace keyspace, Caller caller, ConnectionMemory memory, Runnable onProgress) {
+    OperationWindow(
+            Keyspace keyspace, Caller caller, OutageClock outageClock, ConnectionMemory memory, Runnable onProgress) {
         this.keyspace = keyspace;
         this.caller = caller;
+        this.outageClock = outageClock;
         this.memory = memory;
         this.onProgress = onProgress;
     }
@@ -97,6 +105,8 @@ final class OperationWindow {
             QueuedOperation operation = ready.element();
             if (closed || (writesCancelled && operation.isWrite())) {
                 ready.remove().finishOperation(CANCELLED_RESULT);
+            } else if (operation.isWrite() && outageClock.hasExpired(operation.arrivalSeconds)) {
+                ready.remove().finishOperation(EXPIRED_RESULT);
             } else if (operation.reserveMemory()) {
                 ready.remove().startOperation();
             } else {
@@ -149,6 +159,7 @@ final class OperationWindow {
 
     private final class QueuedOperation {
         private final long index = nextIndex++;
+        private final long arrivalSeconds = outageClock.getCommandArrivalSeconds();
         private final KeyQueue queue;
         private final OperationKind kind;
         private final ByteString value;
@@ -156,6 +167,7 @@ final class OperationWindow {
         private int minReservationBytes = MIN_READ_RESERVATION_BYTES;
         private int reservedBytes;
         private int transferBytes;
+        private long startNs;
 
         QueuedOperation(KeyQueue queue, OperationKind kind, ByteString value, Consumer<DataResult> callback) {
             this.queue = queue;
@@ -193,6 +205,7 @@ final class OperationWindow {
 
         void startOperation() {
             memory.runningOperationCount++;
+            startNs = outageClock.getRunningNs();
             Cancellable running = keyspace.execute(caller, kind, queue.key, value, reservedBytes, this::onResult);
             if (isWrite()) {
                 runningWrites.put(this, running);
@@ -215,6 +228,9 @@ final class OperationWindow {
                 releaseMemory();
                 ready.add(this);
             } else {
+                if (result.isFailure()) {
+                    outageClock.recordFailure(startNs);
+                }
                 recentValueBytes = Math.max(valueBytes, recentValueBytes - recentValueBytes / 16);
                 finishOperation(valueBytes == 0 || valueBytes >= MIN_ALIASED_VALUE_BYTES ? result : copyValue(result));
             }

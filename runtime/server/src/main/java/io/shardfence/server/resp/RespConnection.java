@@ -51,6 +51,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final OperationWindow window;
     private final ReplyQueue replies;
     private final InputHistory history;
+    private final OutageClock outageClock;
     private final ReadAhead readAhead;
     private final CloseDetector closeDetector;
     private final Caller caller = new Caller();
@@ -104,7 +105,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
         this.dispatcher = new CommandDispatcher(router.keyspace(), handshake);
         this.parser = new RequestParser(memory);
-        this.window = new OperationWindow(router.keyspace(), caller, memory, turnTrigger);
+        this.outageClock = new OutageClock(router.monitor());
+        this.window = new OperationWindow(router.keyspace(), caller, outageClock, memory, turnTrigger);
         this.replies = new ReplyQueue(channel, memory, turnTrigger);
         this.history = new InputHistory(router.monitor());
         this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());
@@ -146,6 +148,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         history.recordInput();
         int byteCount = ((ByteBuf) message).readableBytes();
         unpolledBytes += byteCount;
+        outageClock.recordInput(byteCount);
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
         countInputBytes();
         memory.bytes.recordInput();
@@ -343,6 +346,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 request = new Request.Malformed("the input ended inside a command");
             }
             memory.bytes.recordProgress(ClientWait.INPUT);
+            outageClock.recordCommand(input.readableBytes());
             Execution execution = createExecution(request);
             startingCommand = new StartingCommand(
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
