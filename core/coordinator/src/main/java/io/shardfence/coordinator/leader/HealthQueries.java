@@ -156,12 +156,15 @@ record HealthQueries(LeaderContext context, HealthProber prober) {
     private GroupCondition assessRecently(ShardInfo shard) {
         int id = shard.getId();
         int leaderNode = context.reports().getLeaderNode(id);
-        if (leaderNode == 0) {
+        GroupHealth recent = context.liveness().findGroupHealth(id);
+        // A report outlasts the health of the same term, as after its leader has resigned for lack of a quorum.
+        boolean isNewLeader = context.reports().getReport(id).getRaftTerm()
+                > context.liveness().getHealthTerm(id);
+        if (leaderNode == 0 || (recent == null && !isNewLeader)) {
             return assessGroup(id, null);
         }
-        GroupHealth.Builder health = Objects.requireNonNullElseGet(
-                context.liveness().findGroupHealth(id), () -> presumeQuorum(shard, leaderNode))
-                .toBuilder();
+        GroupHealth.Builder health =
+                Objects.requireNonNullElseGet(recent, () -> presumeQuorum(shard, leaderNode)).toBuilder();
         // The heartbeat may come from a leader that has died since.
         health.getMembersBuilderList().stream()
                 .filter(member ->

@@ -183,6 +183,12 @@ public final class NodeLiveness {
         return received == null || isExpired(received.receivedMs()) ? null : received.health();
     }
 
+    /** Returns the term of the latest health of {@code group} however old, or 0. */
+    public long getHealthTerm(int group) {
+        ReceivedHealth received = healthByGroup.get(group);
+        return received == null ? 0 : received.health().getTerm();
+    }
+
     /** Returns what the leader of {@code group} recently said of {@code node}, or an empty message. */
     public MemberHealth getMemberHealth(int group, int node) {
         return Objects.requireNonNullElse(findGroupHealth(group), GroupHealth.getDefaultInstance())

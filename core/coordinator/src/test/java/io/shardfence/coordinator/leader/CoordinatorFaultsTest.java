@@ -69,6 +69,18 @@ class CoordinatorFaultsTest {
     }
 
     @Test
+    void reportThatOutlastsTheHealthOfItsTermProvesNoQuorum() {
+        cluster.shards.describedShards.add(0);
+        cluster.scheduler.runFor(1_000);
+        assertThat(cluster.getStatus().getUnavailableShardCount()).isZero();
+
+        cluster.shards.describedShards.clear();
+        cluster.scheduler.runFor(2_500);
+
+        assertThat(cluster.getStatus().getUnavailableShardCount()).isOne();
+    }
+
+    @Test
     void timedHoldLastsItsDurationAfterALeaderWithASlowClock() {
         cluster.releaseInitialHold();
         cluster.setWallClockOffset(cluster.findLeader(), Duration.ofSeconds(-9));
