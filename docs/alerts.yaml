@@ -1,4 +1,4 @@
-# Example Prometheus alerts. Cluster metrics move with the coordinator leader, so each rule aggregates over instances.
+# Example Prometheus alerts. Every coordinator exports the cluster's metrics, so their rules aggregate over instances.
 groups:
   - name: shardfence
     rules:
@@ -53,15 +53,15 @@ groups:
         annotations:
           summary: A replica on {{ $labels.instance }} had damaged rows. Check that machine's disk and memory.
       - alert: ShardfenceReplicasNotRepaired
-        expr: shardfence_scrub_conflicting_shards + shardfence_damaged_replicas > 0
+        expr: max(shardfence_scrub_conflicting_shards + shardfence_damaged_replicas) > 0
         for: 15m
         annotations:
           summary: Replicas differ without a majority, or a damaged one gets no snapshot. `shardfence scrub status` names them.
       - alert: ShardfenceReplicasDiffered
-        expr: shardfence_scrub_saved_files > 0
+        expr: max(shardfence_scrub_saved_files) > 0
         annotations:
           summary: Replicas held different rows, and each has saved its own. `shardfence scrub status` names the files to compare and delete.
       - alert: ShardfenceScrubOverdue
-        expr: shardfence_scrub_age_seconds > 10 * 86400
+        expr: max(shardfence_scrub_age_seconds) > 10 * 86400
         annotations:
           summary: A shard's replicas have not been compared for 10 days. The scrub waits while a replica is not usable.

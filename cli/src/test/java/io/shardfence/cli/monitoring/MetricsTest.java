@@ -3,8 +3,10 @@ package io.shardfence.cli.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.config.NodeEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -39,6 +41,19 @@ class MetricsTest {
 
         TestCluster.waitUntil("no spare replica", () -> scrapeLeader().contains("spare_replicas{group=\"shard 0\"} 0"));
         assertThat(scrapeLeader()).contains("shardfence_node_alive{node=\"" + getServerName() + "\"} 0");
+    }
+
+    @Test
+    void everyCoordinatorExportsTheClusterMetrics() throws Exception {
+        List<NodeEntry> coordinators =
+                cluster.getLocalCluster().getClusterFile().getNodes(NodeEntry.Role.COORDINATOR);
+
+        assertThat(coordinators).hasSizeGreaterThan(1);
+        for (NodeEntry coordinator : coordinators) {
+            TestCluster.waitUntil(
+                    "the cluster metrics of " + coordinator.name(),
+                    () -> cluster.sendGet(coordinator.name(), "/metrics").body().contains("shardfence_spare_replicas"));
+        }
     }
 
     private String scrapeLeader() {

@@ -12,7 +12,7 @@ import io.shardfence.server.node.NodeContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Serves the node's metrics, and on the coordinator leader also the cluster's, in the Prometheus text format. */
+/** Serves the node's metrics, and on a coordinator also the cluster's, in the Prometheus text format. */
 record MetricsHandler(NodeContext context, QueryGate gate) {
     private static final int QUERY_TIMEOUT_MS = 2_000;
 
@@ -34,9 +34,12 @@ record MetricsHandler(NodeContext context, QueryGate gate) {
                         encoder);
     }
 
-    /** Returns an empty reply on any node but the coordinator leader, so that one node exports each cluster metric. */
+    /**
+     * Returns an empty reply on a server. Followers ask too: targets are scraped at different times, so a round of scrapes can miss
+     * a leader that changes often, and each gap restarts the {@code for} period of an alert.
+     */
     private CompletableFuture<AdminReply> queryLeader(AdminRequest.Builder request, int timeoutMs) {
-        if (context.coordinatorNode() == null || context.raftHost().getLeaderCount() == 0) {
+        if (context.coordinatorNode() == null) {
             return CompletableFuture.completedFuture(AdminReply.getDefaultInstance());
         }
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
