@@ -7,6 +7,6 @@
 **Fix.** Servers answer the topology query too, and the data client asks them once it has tried each coordinator. A periodic refresh was rejected, because a paused client would miss it.
 `AdminClient` reads its cluster file again before the call that follows a timeout.
 
-**Cost.** An `AdminClient` loses one call to its timeout, and needs an updated cluster file. A data client that was idle while every node was replaced must still reconnect.
+**Cost.** An `AdminClient` loses one call to its timeout, and needs an updated cluster file. So does [a data client](bug-stock-4.md) that was idle while every node was replaced.
 
 **Test.** `StaleRouteTest.clientWhoseCoordinatorsAreGoneLearnsOfANewShardFromAServer` and `AdminClientTest.retryFindsTheCoordinatorThatWasAddedToTheClusterFile`.

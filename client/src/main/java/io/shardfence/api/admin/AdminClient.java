@@ -2,7 +2,6 @@ package io.shardfence.api.admin;
 
 import com.google.protobuf.Message;
 import io.shardfence.config.ClusterFile;
-import io.shardfence.config.ConfigException;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.HttpApi;
@@ -103,7 +102,8 @@ public final class AdminClient implements AutoCloseable {
                 new HttpConnector(clusterFile),
                 Executors.newCachedThreadPool(AdminClient::createThread),
                 new NodeRotation(
-                        clusterFile.getNodes(NodeEntry.Role.COORDINATOR), () -> reloadCoordinators(clusterFile)),
+                        clusterFile.getNodes(NodeEntry.Role.COORDINATOR),
+                        () -> clusterFile.reloadFile().getNodes(NodeEntry.Role.COORDINATOR)),
                 DEFAULT_TIMEOUT);
     }
 
@@ -363,17 +363,6 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Returns no node if the file is now unreadable, or describes another cluster. */
-    private static List<NodeEntry> reloadCoordinators(ClusterFile original) {
-        try {
-            ClusterFile current = ClusterFile.load(original.path());
-            return current.clusterId().equals(original.clusterId())
-                    ? current.getNodes(NodeEntry.Role.COORDINATOR)
-                    : List.of();
-        } catch (ConfigException e) {
-            return List.of();
-        }
-    }
-
     private static String getUserName() {
         return System.getProperty("user.name");
     }

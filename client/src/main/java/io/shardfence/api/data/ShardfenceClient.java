@@ -56,6 +56,8 @@ public final class ShardfenceClient implements AutoCloseable {
     private final OrderedWrites writes;
     private final long timeoutMs;
     private final long restoreToken;
+    /** Confined to the I/O thread. */
+    private CompletableFuture<Void> pendingReload = CompletableFuture.completedFuture(null);
 
     private ShardfenceClient(ClusterFile file, long timeoutMs, long restoreToken) {
         this.file = file;
@@ -65,6 +67,7 @@ public final class ShardfenceClient implements AutoCloseable {
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
         writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::execute);
+        runtime.execute(() -> client.setUnchangedRefreshListener(this::reloadContactNodes));
         runtime.addEndpoint(client);
     }
 
@@ -235,6 +238,22 @@ public final class ShardfenceClient implements AutoCloseable {
     public void close() {
         runtime.close();
         tracker.failRequests("the client is closed");
+    }
+
+    /** Reads the cluster file on its own thread, because the file system may hang. */
+    private void reloadContactNodes() {
+        if (pendingReload.isDone()) {
+            pendingReload = CompletableFuture.supplyAsync(
+                            () -> file.reloadFile().toSpec().getTopology().getNodesList(),
+                            ShardfenceClient::startReloadThread)
+                    .thenAcceptAsync(client::addContactNodes, runtime);
+        }
+    }
+
+    private static void startReloadThread(Runnable task) {
+        Thread thread = new Thread(task, "shardfence-reload");
+        thread.setDaemon(true);
+        thread.start();
     }
 
     private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {

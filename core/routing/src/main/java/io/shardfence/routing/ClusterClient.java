@@ -72,6 +72,16 @@ public final class ClusterClient implements Endpoint {
         topology.setTopology(candidate);
     }
 
+    /** {@code listener} runs after each fetch that brings no newer topology, as when all known nodes have been replaced. */
+    public void setUnchangedRefreshListener(Runnable listener) {
+        topology.setUnchangedRefreshListener(listener);
+    }
+
+    /** Lets the client also ask those of {@code nodes} that are newer than its topology, until it adopts the next one. */
+    public void addContactNodes(List<NodeInfo> nodes) {
+        topology.addContactNodes(nodes);
+    }
+
     /** Returns the number of reads and writes that have no final result yet. */
     public int getPendingCount() {
         return operations.getPendingCount();

@@ -19,6 +19,7 @@ final class TopologyCache {
     private final AdminRequests admin;
     private final IntLinkedOpenHashSet nodeIds = new IntLinkedOpenHashSet();
     private Topology topology;
+    private Runnable unchangedRefreshListener = () -> {};
     private boolean refreshing;
     private long nextRefreshMs = Long.MIN_VALUE;
 
@@ -59,17 +60,38 @@ final class TopologyCache {
         admin.sendRequest(request, REFRESH_TIMEOUT_MS, reply -> {
             refreshing = false;
             nextRefreshMs = env.scheduler().getNowMs() + REFRESH_INTERVAL_MS;
+            if (reply.getTopology().getVersion() <= topology.getVersion()) {
+                unchangedRefreshListener.run();
+            }
             setTopology(reply.getTopology());
         });
+    }
+
+    void setUnchangedRefreshListener(Runnable listener) {
+        unchangedRefreshListener = listener;
+    }
+
+    /** Node ids ascend, so only a node with a higher id than all known ones can have replaced them. */
+    void addContactNodes(List<NodeInfo> nodes) {
+        int maxId = nodeIds.intStream().max().orElse(0);
+        List<NodeInfo> newerNodes =
+                nodes.stream().filter(node -> node.getId() > maxId).toList();
+        if (!newerNodes.isEmpty()) {
+            setContactNodes(topology.toBuilder().addAllNodes(newerNodes).build());
+        }
     }
 
     /** Adopts {@code next} whatever its version. */
     void installTopology(Topology next) {
         topology = next;
-        List<NodeInfo> nodes = next.getNodesList();
         nodeIds.clear();
-        nodes.forEach(node -> nodeIds.add(node.getId()));
-        admin.setCoordinators(Topologies.listCoordinators(next));
+        next.getNodesList().forEach(node -> nodeIds.add(node.getId()));
+        setContactNodes(next);
+    }
+
+    private void setContactNodes(Topology source) {
+        List<NodeInfo> nodes = source.getNodesList();
+        admin.setCoordinators(Topologies.listCoordinators(source));
         // In a node, the network belongs to the node's own logic, whose topology may be newer.
         if (env.nodeId() == 0) {
             env.network().setNodes(nodes);

@@ -62,6 +62,16 @@ public record ClusterFile(
         return ClusterFileParser.parseFile(path);
     }
 
+    /** Reads {@link #path} again. Returns this if that file is now missing, invalid, or of another cluster. */
+    public ClusterFile reloadFile() {
+        try {
+            ClusterFile current = load(path);
+            return current.clusterId.equals(clusterId) ? current : this;
+        } catch (ConfigException e) {
+            return this;
+        }
+    }
+
     /** Replaces the file at {@link #path} atomically, and returns this. */
     public ClusterFile save() {
         DurableFiles.replaceFile(path, ClusterFileFormatter.formatFile(this));

@@ -1,0 +1,49 @@
+package io.shardfence.api.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.api.local.Ports;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ClusterFileBuilder;
+import io.shardfence.config.NodeEntry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardfenceClientTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @Test
+    void clientWhoseNodesAreSilentContactsTheCoordinatorThatWasAddedToItsFile(@TempDir Path directory)
+            throws IOException {
+        try (ServerSocket oldCoordinator = openListener();
+                ServerSocket oldServer = openListener();
+                ServerSocket newCoordinator = openListener()) {
+            // The data client uses only peer ports, so nothing connects to ports 1 to 4.
+            ClusterFileBuilder builder = new ClusterFileBuilder(directory.resolve("cluster.yaml")).setReplicaCount(1);
+            builder.addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", oldCoordinator.getLocalPort(), 1, 0);
+            builder.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", oldServer.getLocalPort(), 2, 3);
+            builder.addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", newCoordinator.getLocalPort(), 4, 0);
+            ClusterFile file = builder.build().save();
+
+            try (ShardfenceClient client = ShardfenceClient.connect(file.withoutNode("coordinator-2"), TIMEOUT)) {
+                var unused = client.exists(new byte[1]);
+
+                try (Socket connection = newCoordinator.accept()) {
+                    assertThat(connection.isConnected()).isTrue();
+                }
+            }
+        }
+    }
+
+    private static ServerSocket openListener() throws IOException {
+        ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        listener.setSoTimeout((int) TIMEOUT.toMillis());
+        return listener;
+    }
+}
