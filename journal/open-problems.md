@@ -11,6 +11,7 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Copies | By reading: stalls-5 remains if the donor's leaders keep restarting, and stalls-4 for a donor with one replica. |
 | core-3 | The old disk of a coordinator that was the only voter still gives a false OK if every server that it hears is [outdated too](bug-core-3.md). |
 | wire-2 | A close behind a backlog is found only on a link that keeps [stated bounds](../docs/guarantees.md#closes-behind-a-backlog), and a half-close only once it arrives. |
+| stock-3 | One `SCAN` call reads all rows of a `{tag}` that have the prefix of its pattern, so [a large tag](bug-stock-3.md) can outlast the client's timeout. |
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. [No fix](bug-audit-10.md) was found that keeps promise 8. |
 | history-3 | By reading: a late replica can still [win after a restore](bug-history-3.md) if its group had 64 restarts beside an absent member between two volume snapshots. |
 | operator-10 | A founder that dies within milliseconds of its group's formation still leaves it [waiting](bug-operator-10.md). |

@@ -20,6 +20,18 @@ record GlobPattern(ByteString pattern) {
         return Math.max(1, pattern.size() - starIndex);
     }
 
+    /** Returns a prefix of every text that matches. */
+    ByteString getLiteralPrefix() {
+        ByteString.Output prefix = ByteString.newOutput();
+        for (int index = 0; index < pattern.size() && "*?[".indexOf(getByte(index)) < 0; index++) {
+            if (getByte(index) == '\\' && index + 1 < pattern.size()) {
+                index++;
+            }
+            prefix.write(getByte(index));
+        }
+        return prefix.toByteString();
+    }
+
     boolean matches(ByteString text) {
         if (text.isEmpty()) {
             // In Redis a star matches the empty key only if it is the whole pattern.

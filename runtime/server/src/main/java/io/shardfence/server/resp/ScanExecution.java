@@ -136,15 +136,36 @@ final class ScanExecution implements Execution {
                 keys.addKey(row.getKey());
             }
         }
-        nextRow = page.getNext();
-        long nextBucket = page.hasNext() ? ScannedKeys.getBucket(nextRow.getPosition()) : ScannedKeys.BUCKET_COUNT;
+        RowCursor next = page.hasNext() ? skipMismatches(page.getNext()) : null;
+        long nextBucket = ScannedKeys.BUCKET_COUNT;
+        if (next != null) {
+            nextRow = next;
+            nextBucket = ScannedKeys.getBucket(next.getPosition());
+        }
         if (keys.isOverLimit()) {
             return Reply.createError("ERR the keys of one {tag} exceed " + ScannedKeys.SLICE_COUNT + " replies of "
                     + MultiKeyExecution.MAX_REPLY_BYTES + " bytes; narrow MATCH, or scan with the Java client");
         }
-        return !page.hasNext() || (hasEnoughKeys() && nextBucket > keys.getFirstBucket())
+        return next == null || (hasEnoughKeys() && nextBucket > keys.getFirstBucket())
                 ? keys.createReply(nextBucket)
                 : null;
+    }
+
+    /**
+     * Skips the rows at the position of {@code from} that lack the pattern's prefix, because a reply cannot end within a
+     * {@code {tag}}, however many keys that has. Returns null at the end of the keyspace.
+     */
+    private @Nullable RowCursor skipMismatches(RowCursor from) {
+        ByteString prefix = pattern.getLiteralPrefix();
+        if (from.getKey().startsWith(prefix)) {
+            return from;
+        } else if (ByteString.unsignedLexicographicalComparator().compare(from.getKey(), prefix) < 0) {
+            return from.toBuilder().setKey(prefix).build();
+        }
+        long nextPosition = from.getPosition() + 1;
+        return nextPosition == 0
+                ? null
+                : RowCursor.newBuilder().setPosition(nextPosition).build();
     }
 
     /** Returns -1 if {@code text} is not a decimal long. */

@@ -35,6 +35,7 @@ final class FakeKeyspace implements Keyspace {
 
     int cancelledCount;
     int abandonmentCount;
+    int scannedCount;
     long logicalTime;
     /** The {@link #logicalTime} at which the latest abandonment was prepared. */
     long abandonmentTime;
@@ -97,6 +98,7 @@ final class FakeKeyspace implements Keyspace {
                     page.setNext(row);
                     break;
                 }
+                scannedCount++;
                 page.addRowsBuilder().setKey(row.getKey());
             }
             callback.accept(new QueryResult(page.build(), 1, ""));

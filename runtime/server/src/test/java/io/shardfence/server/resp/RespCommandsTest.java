@@ -155,6 +155,22 @@ class RespCommandsTest {
         assertThat(connection.budget.getUsedBytes()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"refund:*, refund:", "~*, ~", "{tag}m*, {tag}m", "{ta\\g}m?*, {tag}m", "{tag}[m]*, {tag}m"})
+    void scanSkipsTheKeysOfATagThatLackThePrefixOfItsPattern(String pattern, String prefix) {
+        List<String> expected = new ArrayList<>();
+        for (int index = 0; index < 5_000; index++) {
+            connection.keyspace.addRow("{tag}" + (index % 2 == 0 ? "a" : "z") + index);
+            if (index < 30) {
+                expected.add(prefix + index);
+            }
+        }
+        expected.forEach(connection.keyspace::addRow);
+
+        assertThat(scanAllKeys(pattern, 10)).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(connection.keyspace.scannedCount).isLessThan(pattern.contains("[") ? 6_000 : 200);
+    }
+
     @Test
     void scanSeesEarlierPipelinedWritesAndNoLaterOnes() {
         assertThat(connection.exchangeBytes("SET a 1\nSCAN 0\nSET b 1\n"))
