@@ -23,7 +23,7 @@ The node truncates the segment itself at a start and after a failed write, and f
 | Only the unsynced offset | Writeback takes up to 30 s, and the writes at risk are those of the 15 s since the last flush. |
 | A file that ends inside a record is damaged | A crash during a commit that extends the file leaves that too. |
 
-**Cost.** One buffered write of 20 bytes for each commit. One more `fdatasync` for each segment, and, while a new file grows, for each 256 KiB of small commits or 1 MiB of large ones.
+**Cost.** One buffered write of 20 bytes for each commit. One more `fdatasync` for each segment, and, while a new file grows, for each 256 KiB of small commits, or each quarter of its size in large ones, up to 1 MiB.
 A truncation that removed only preallocated zeros counts as damage too.
 
 **Limit.** Damage inside the last commit before a power failure, which leaves the file's size, cannot be told from a torn write. While the marker cannot be written, the log goes on without it.

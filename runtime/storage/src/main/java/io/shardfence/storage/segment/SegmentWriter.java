@@ -21,7 +21,7 @@ import java.util.List;
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int PREALLOCATION_BYTES = 256 << 10;
-    private static final int SPARSE_EXTENSION_BYTES = 1 << 20;
+    private static final int MAX_HOLE_BYTES = 1 << 20;
     private static final int MAX_FREE_FILES = 3;
     private static final String FREE_SUFFIX = ".free";
 
@@ -151,7 +151,8 @@ final class SegmentWriter implements AutoCloseable {
             boolean smallCommit = writtenOffset - syncedOffset < PREALLOCATION_BYTES / 8;
             fileSize = smallCommit ? writeFully(zeros.clear(), writtenOffset) : writtenOffset;
             if (!smallCommit && writtenOffset > sparseFileSize) {
-                sparseFileSize = writeFully(zeros.clear().limit(1), writtenOffset + SPARSE_EXTENSION_BYTES);
+                long holeBytes = Math.min(writtenOffset / 4, MAX_HOLE_BYTES);
+                sparseFileSize = writeFully(zeros.clear().limit(1), writtenOffset + holeBytes);
             }
         }
     }
