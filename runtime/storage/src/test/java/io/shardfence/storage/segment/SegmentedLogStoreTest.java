@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.storage.LogModel;
@@ -29,6 +30,7 @@ class SegmentedLogStoreTest {
     private static final int SMALL_SEGMENT_BYTES = 4_000;
     private static final int LARGE_SEGMENT_BYTES = 1 << 20;
     private static final int SECTOR_BYTES = 512;
+    private static final int PAGE_BYTES = 4096;
     private static final ByteString PAYLOAD = ByteString.copyFromUtf8("x".repeat(500));
     private static final int COMMIT_BYTES = 2 * LogRecord.HEADER_BYTES + PAYLOAD.size();
 
@@ -153,6 +155,34 @@ class SegmentedLogStoreTest {
 
         truncateFirstSegment(COMMIT_BYTES);
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEmpty();
+    }
+
+    /** The disk destroys the whole page that it was writing when the power failed, and the marker's update is lost. */
+    @Test
+    void syncedEntrySurvivesTheLossOfThePageInWhichTheNextCommitBegins() throws IOException {
+        int entryCount = PAGE_BYTES / COMMIT_BYTES + 2;
+        byte[] marker;
+        int nextOffset;
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            store.append(1, 1, 1, PAYLOAD);
+            tasks.waitForCallback(store::sync);
+            marker = Files.readAllBytes(getSyncMarker());
+            for (int index = 2; index <= entryCount; index++) {
+                store.append(1, index, 1, PAYLOAD);
+                tasks.waitForCallback(store::sync);
+            }
+            nextOffset = Math.toIntExact(store.getByteCount());
+        }
+        Files.write(getSyncMarker(), marker);
+        byte[] bytes = Files.readAllBytes(listSegments().get(0));
+        int pageOffset = nextOffset - nextOffset % PAGE_BYTES;
+        Arrays.fill(bytes, pageOffset, pageOffset + PAGE_BYTES, (byte) 0);
+        Files.write(listSegments().get(0), bytes);
+
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            long[] terms = store.recover().get(0).terms();
+            KnownBugs.expectFailure("torn-1", () -> assertThat(terms).hasSize(entryCount));
+        }
     }
 
     @Test
