@@ -25,6 +25,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Envelope;
@@ -34,6 +35,7 @@ import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
@@ -56,6 +58,7 @@ public final class CoordinatorNode implements Endpoint {
     private static final int TOKEN_VOTER_COUNT = 3;
 
     private final Environment env;
+    private final Network network;
     private final ClusterSpec spec;
     private final boolean bootstrap;
     private final ShardReports reports;
@@ -81,6 +84,7 @@ public final class CoordinatorNode implements Endpoint {
             boolean bootstrap,
             CoordinatorRules rules,
             RaftOptions raftOptions) {
+        network = directEnv.network();
         links = new ServerLinks(directEnv, this::getTopology);
         env = directEnv.withNetwork(links);
         this.spec = spec;
@@ -280,8 +284,8 @@ public final class CoordinatorNode implements Endpoint {
         }
         if (leader != null && peer > 0) {
             leader.onHeartbeat(peer, heartbeat);
-        } else if (peer > 0) {
-            relay.onHeartbeat(peer, heartbeat, topology, findSettings(peer));
+        } else if (peer > 0 && machine != null && machine.getState() != null) {
+            relay.onHeartbeat(peer, heartbeat, machine.getState(), machine.getReplica());
         }
     }
 
@@ -331,9 +335,25 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void setTopology(Topology applied) {
+        if (getEnforcedCreationId(applied) != getEnforcedCreationId(topology)) {
+            network.setCreationId(getEnforcedCreationId(applied));
+            // After a restart the id must be known before any peer connects.
+            env.scheduler().defer(raftHost::requestFlush);
+        }
         topology = applied;
         updateNodes();
         topologyListener.accept(applied);
+    }
+
+    /**
+     * Until a shard of its own has formed, the group may have been bootstrapped again beside servers that kept their rows. It must
+     * then hear them, to log the rollback.
+     */
+    private static long getEnforcedCreationId(Topology topology) {
+        return topology.getShardsList().stream()
+                        .allMatch(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING)
+                ? 0
+                : Topologies.getCreationId(topology);
     }
 
     /** The cluster file may name a coordinator that joined after this replica's applied state, and that now leads. */

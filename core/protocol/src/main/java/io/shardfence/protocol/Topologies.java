@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.DiskSize;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -20,7 +21,31 @@ import java.util.stream.Stream;
 
 /** The rules of a topology that several modules apply. Node id 0 means none. */
 public final class Topologies {
+    /** No leadership has this id. */
+    private static final long LEGACY_CREATION_ID = 1;
+
     private Topologies() {}
+
+    /** Returns 0 for the topology of a cluster file. All clusters that data directory 5 or earlier created share one id. */
+    public static long getCreationId(Topology topology) {
+        return topology.getVersion() > 0 && topology.getCreationId() == 0
+                ? LEGACY_CREATION_ID
+                : topology.getCreationId();
+    }
+
+    /** Returns whether two creation ids can be of one cluster. 0 means that the id is unknown. */
+    public static boolean isSameCreation(long firstId, long secondId) {
+        return firstId == 0 || secondId == 0 || firstId == secondId;
+    }
+
+    /** Returns whether the topology of {@code heartbeat} is later than {@code known}, and undoes none of its placement. */
+    public static boolean canReplace(CoordinatorHeartbeat heartbeat, Topology known) {
+        Topology offered = heartbeat.getTopology();
+        return offered.getVersion() > known.getVersion()
+                && isSameCreation(getCreationId(offered), getCreationId(known))
+                && (offered.getPlacementDecision().equals(known.getPlacementDecision())
+                        || Decisions.includes(heartbeat.getDecisionsList(), known.getPlacementDecision()));
+    }
 
     /** Includes coordinators that are leaving, because they may still lead. */
     public static List<Integer> listCoordinators(Topology topology) {

@@ -54,6 +54,11 @@ final class Follower {
         return leadership != null && Divergence.contradicts(leadership, leadershipId, committed);
     }
 
+    /** Returns whether the log equals that of the present term's leader up to {@code index}. */
+    boolean hasReceived(long index) {
+        return receivedIndex >= index && !isDiverged();
+    }
+
     void onAppend(int peer, RaftMessage message) {
         long term = message.getTerm();
         RaftAppend append = message.getAppend();

@@ -69,7 +69,11 @@ public final class ClusterClient implements Endpoint {
 
     /** Adopts {@code candidate} if its version is higher. The client also fetches a topology when it needs one. */
     public void setTopology(Topology candidate) {
-        topology.setTopology(candidate);
+        if (env.nodeId() == 0) {
+            topology.setTopology(candidate);
+        } else {
+            topology.setNodeTopology(candidate);
+        }
     }
 
     /** {@code listener} runs after each fetch that brings no newer topology, as when all known nodes have been replaced. */

@@ -7,7 +7,8 @@ import io.shardfence.protocol.wire.TopologyQuery;
 
 /**
  * Finds out whether the cluster was restored from volumes, after which its versions repeat. A restore closes every connection,
- * so a linearizable query follows each disconnect. See journal/bug-volumes-2.md.
+ * so a linearizable query follows each disconnect. A node that starts late can still tell a lost topology, so one also follows each
+ * older reply. See journal/bug-volumes-2.md.
  */
 final class RollbackCheck {
     private static final long MIN_INTERVAL_MS = 2_000;
@@ -28,11 +29,12 @@ final class RollbackCheck {
         this.topology = topology;
         this.routes = routes;
         this.onRollback = onRollback;
+        topology.setOlderReplyListener(() -> required = true);
     }
 
-    /** The client of a node needs no check, because a restore restarts it. */
+    /** The client of a node needs no check here, because a restore restarts it. */
     void onDisconnect() {
-        required = env.nodeId() == 0;
+        required |= env.nodeId() == 0;
     }
 
     /** Runs on each message, so that an idle client does not poll a cluster that is down. */
@@ -56,7 +58,7 @@ final class RollbackCheck {
                     || (current.getVersion() == knownTopology.getVersion() && !current.equals(knownTopology))
                     || (knownTopology.getVersion() > 0 && current.getChunkCount() < knownChunkCount)
                     || reply.getMapVersion() < knownMapVersion) {
-                topology.installTopology(current);
+                topology.resetTopology(current);
                 routes.resetRoutes(reply.getMapVersion());
                 onRollback.run();
             } else {

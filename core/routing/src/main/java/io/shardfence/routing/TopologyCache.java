@@ -20,6 +20,10 @@ final class TopologyCache {
     private final IntLinkedOpenHashSet nodeIds = new IntLinkedOpenHashSet();
     private Topology topology;
     private Runnable unchangedRefreshListener = () -> {};
+    /** In a node: its own topology, which a rollback of the coordinators alone does not outdate. */
+    private Topology nodeTopology = Topology.getDefaultInstance();
+
+    private Runnable olderReplyListener = () -> {};
     private boolean refreshing;
     private long nextRefreshMs = Long.MIN_VALUE;
 
@@ -38,6 +42,21 @@ final class TopologyCache {
         if (candidate.getVersion() > topology.getVersion()) {
             installTopology(candidate);
         }
+    }
+
+    void setNodeTopology(Topology candidate) {
+        nodeTopology = candidate;
+        setTopology(candidate);
+    }
+
+    /** {@code listener} runs when a refresh suggests that the cached topology is of a lost history. */
+    void setOlderReplyListener(Runnable listener) {
+        olderReplyListener = listener;
+    }
+
+    /** Adopts {@code current} whatever the cached version, unless the node's own topology is later. */
+    void resetTopology(Topology current) {
+        installTopology(nodeTopology.getVersion() > current.getVersion() ? nodeTopology : current);
     }
 
     boolean hasShard(int shard) {
@@ -64,6 +83,9 @@ final class TopologyCache {
                 unchangedRefreshListener.run();
             }
             setTopology(reply.getTopology());
+            if (reply.hasTopology() && !reply.getTopology().equals(topology) && !topology.equals(nodeTopology)) {
+                olderReplyListener.run();
+            }
         });
     }
 
@@ -81,8 +103,7 @@ final class TopologyCache {
         }
     }
 
-    /** Adopts {@code next} whatever its version. */
-    void installTopology(Topology next) {
+    private void installTopology(Topology next) {
         topology = next;
         nodeIds.clear();
         next.getNodesList().forEach(node -> nodeIds.add(node.getId()));

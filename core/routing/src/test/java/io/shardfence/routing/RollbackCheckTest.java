@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_NOT_LEADER;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_NOT_OWNER;
 import static io.shardfence.protocol.wire.ResultCode.RESULT_CODE_OK;
 import static io.shardfence.routing.ScriptedCluster.REPLICAS;
@@ -73,6 +74,28 @@ class RollbackCheckTest {
         cluster.scheduler.runFor(1);
 
         assertThat(cluster.adminRequests).anyMatch(sent -> sent.message().hasRoutePage());
+    }
+
+    @Test
+    void lostTopologyFromALateCoordinatorIsGivenUpAfterAnOlderReply() {
+        Topology current = createTopology(5, REPLICAS);
+        answerCheck(current, 9);
+        cluster.client.setTopology(createTopology(24, List.of(REPLICAS.get(0), List.of(10, 11, 12))));
+        cluster.operationListener =
+                sent -> cluster.scheduler.schedule(1, () -> cluster.sendResult(sent, RESULT_CODE_NOT_LEADER));
+
+        cluster.writeKey("key");
+        cluster.scheduler.repeat(10, () -> {
+            List<Sent<AdminRequest>> requests = List.copyOf(cluster.adminRequests);
+            cluster.adminRequests.clear();
+            requests.stream()
+                    .filter(sent -> sent.message().hasTopology())
+                    .forEach(sent -> cluster.sendAdminReply(
+                            sent, AdminReply.newBuilder().setTopology(current).setMapVersion(9)));
+        });
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(cluster.client.getTopology()).isEqualTo(current);
     }
 
     private void answerCheck(Topology topology, long mapVersion) {

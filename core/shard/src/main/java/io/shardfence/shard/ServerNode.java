@@ -11,6 +11,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
+import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.AdminReply;
@@ -58,6 +59,7 @@ public final class ServerNode implements Endpoint {
     private static final int CAPACITY_PER_UNUSABLE_BYTE = 1_024;
     private static final byte[] TOPOLOGY_KEY = {'t'};
 
+    private final Network network;
     private final ServerContext server;
     private final TransferControl transferControl;
     private final HostedShards shards;
@@ -82,6 +84,7 @@ public final class ServerNode implements Endpoint {
             Topology seed,
             ShardRules rules,
             RaftOptions options) {
+        network = env.network();
         ShardDirectory directory = new ShardDirectory(seed);
         relayedClients = new RelayedClients(env.network());
         coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory);
@@ -362,10 +365,10 @@ public final class ServerNode implements Endpoint {
         if (heartbeat.hasServerBytesPerSecond()) {
             transferControl.applySettings(heartbeat);
         }
-        Topology topology = heartbeat.getTopology();
-        if (topology.getVersion() <= getTopology().getVersion()) {
+        if (!Topologies.canReplace(heartbeat, getTopology())) {
             return;
         }
+        Topology topology = heartbeat.getTopology();
         server.directory().setTopology(topology);
         raftHost.getNodeStore().put(TOPOLOGY_KEY, topology.toByteArray());
         publishTopology();
@@ -392,6 +395,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void publishTopology() {
+        network.setCreationId(Topologies.getCreationId(getTopology()));
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
         raftHost.setPausedRebuilds(
@@ -449,6 +453,7 @@ public final class ServerNode implements Endpoint {
         coordinatorLinks.sendHeartbeat(
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
+                        .setTopologyLeadershipId(getTopology().getLeadershipId())
                         .setPlacementDecision(getTopology().getPlacementDecision())
                         .addAllSavedCoordinators(savedCoordinators)
                         .setDisk(describeDisk())

@@ -195,6 +195,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void answerNode(Hello hello, Hello.Kind kind) {
         sendHello(network.createHello(hello.lane(), hello.sourceId()).withKind(kind));
         discardsInput = kind != Hello.Kind.NORMAL;
+        if (!network.isSameCreation(hello.creationId())) {
+            // This node has learned its id while the arbiter decided.
+            close();
+        }
         if (closed) {
             return;
         } else if (kind == Hello.Kind.NORMAL) {
@@ -226,7 +230,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         established = true;
         handshakeTimer.cancel();
         arbiter = network.getArbiter(hello.sourceId());
-        arbiter.addConnection(this, hello.process());
+        arbiter.addConnection(this, hello);
         network.getAdmission().recordAcceptance();
     }
 

@@ -7,8 +7,16 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The first frame in each direction of a connection. A client's node id is 0. Only two nodes exchange {@code process} and {@code kind}. */
-record Hello(int version, String clusterId, Lane lane, int sourceId, int targetId, ProcessId process, Kind kind) {
+/** The first frame in each direction of a connection. A client's node id is 0. Only two nodes exchange {@code process}, {@code creationId} and {@code kind}. */
+record Hello(
+        int version,
+        String clusterId,
+        Lane lane,
+        int sourceId,
+        int targetId,
+        ProcessId process,
+        long creationId,
+        Kind kind) {
     static final int VERSION = 7;
     static final int MAX_BYTES = 256;
 
@@ -16,7 +24,7 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
     private static final int FIXED_BYTES = 20;
     private static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.DATA, Lane.BULK, Lane.TABLE);
 
-    private static final int NODE_FIELD_BYTES = 13;
+    private static final int NODE_FIELD_BYTES = 21;
 
     /** The position is the code on the wire. */
     private static final List<Kind> KINDS = List.of(Kind.NORMAL, Kind.PROBE, Kind.RETRY, Kind.DUPLICATE);
@@ -33,15 +41,15 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
     }
 
     Hello(String clusterId, Lane lane, int sourceId, int targetId) {
-        this(VERSION, clusterId, lane, sourceId, targetId, ProcessId.NONE, Kind.NORMAL);
+        this(VERSION, clusterId, lane, sourceId, targetId, ProcessId.NONE, 0, Kind.NORMAL);
     }
 
     Hello withVersion(int otherVersion) {
-        return new Hello(otherVersion, clusterId, lane, sourceId, targetId, process, kind);
+        return new Hello(otherVersion, clusterId, lane, sourceId, targetId, process, creationId, kind);
     }
 
     Hello withKind(Kind otherKind) {
-        return new Hello(version, clusterId, lane, sourceId, targetId, process, otherKind);
+        return new Hello(version, clusterId, lane, sourceId, targetId, process, creationId, otherKind);
     }
 
     byte[] encode() {
@@ -55,7 +63,10 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
                 .putInt(sourceId)
                 .putInt(targetId);
         if (hasNodeFields) {
-            buffer.putLong(process.startId()).putInt(process.addressHash()).put((byte) KINDS.indexOf(kind));
+            buffer.putLong(process.startId())
+                    .putInt(process.addressHash())
+                    .putLong(creationId)
+                    .put((byte) KINDS.indexOf(kind));
         }
         return buffer.put(clusterIdBytes).array();
     }
@@ -74,12 +85,14 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
                     "its handshake is malformed: lane " + laneCode + ", source " + sourceId + ", target " + targetId);
         }
         ProcessId process = ProcessId.NONE;
+        long creationId = 0;
         int kindCode = 0;
         if (hasNodeFields(version, sourceId, targetId)) {
             if (buffer.remaining() < NODE_FIELD_BYTES) {
                 throw new ProtocolException("its handshake is malformed: " + frame.length + " bytes");
             }
             process = new ProcessId(buffer.getLong(), buffer.getInt());
+            creationId = buffer.getLong();
             kindCode = Byte.toUnsignedInt(buffer.get());
             if (kindCode >= KINDS.size()) {
                 throw new ProtocolException("its handshake is malformed: kind " + kindCode);
@@ -93,6 +106,7 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
                 sourceId,
                 targetId,
                 process,
+                creationId,
                 KINDS.get(kindCode));
     }
 

@@ -42,6 +42,12 @@ final class LaneRouter implements Network, TransferThread {
     }
 
     @Override
+    public void setCreationId(long creationId) {
+        mainNetwork.setCreationId(creationId);
+        tableNetwork.execute(() -> tableNetwork.setCreationId(creationId));
+    }
+
+    @Override
     public Environment getEnvironment() {
         return tableEnvironment;
     }

@@ -10,6 +10,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
@@ -66,6 +67,7 @@ final class PeerNetwork implements Network {
     private final MemoryBudget.Account nodeAccount;
 
     private final TurnQueue clientTurns;
+    private long creationId;
     private int lastClientId;
     private long totalQueuedBytes;
 
@@ -136,6 +138,16 @@ final class PeerNetwork implements Network {
                 getNodeLink(changedId, lane).close();
             }
         }
+    }
+
+    @Override
+    public void setCreationId(long id) {
+        creationId = id;
+        arbiters.values().forEach(ProcessArbiter::closeForeignConnections);
+    }
+
+    boolean isSameCreation(long peerCreationId) {
+        return Topologies.isSameCreation(peerCreationId, creationId);
     }
 
     /** Only after the event loop has ended, when no link will send or fail any more. */
@@ -217,7 +229,7 @@ final class PeerNetwork implements Network {
     }
 
     Hello createHello(Lane lane, int targetId) {
-        return new Hello(Hello.VERSION, clusterId, lane, nodeId, targetId, process, Hello.Kind.NORMAL);
+        return new Hello(Hello.VERSION, clusterId, lane, nodeId, targetId, process, creationId, Hello.Kind.NORMAL);
     }
 
     ProcessArbiter getArbiter(int peer) {
@@ -245,6 +257,11 @@ final class PeerNetwork implements Network {
         }
         if (!hello.clusterId().equals(clusterId)) {
             throw new ProtocolException("it belongs to cluster " + hello.clusterId() + ", not to " + clusterId);
+        }
+        if (!isSameCreation(hello.creationId())) {
+            throw new ProtocolException(
+                    "node " + hello.sourceId() + " belongs to another creation of cluster " + clusterId
+                            + "; empty the data directory of the node that dates from before the cluster was created again");
         }
         if (dialedId != 0 && hello.sourceId() != dialedId) {
             throw new ProtocolException("it is node " + hello.sourceId() + ", not node " + dialedId);

@@ -22,6 +22,7 @@ final class ProcessArbiter {
     private final List<Connection> connections = new ArrayList<>();
 
     private ProcessId acceptedProcess = ProcessId.NONE;
+    private long acceptedCreationId;
 
     ProcessArbiter(PeerNetwork network, int nodeId) {
         this.network = network;
@@ -37,13 +38,21 @@ final class ProcessArbiter {
         }
     }
 
-    /** Closes the connections of any other process. {@code process} was accepted, or has answered at the listed address. */
-    void addConnection(Connection connection, ProcessId process) {
-        if (!process.equals(acceptedProcess)) {
-            acceptedProcess = process;
+    /** Closes the connections of any other process. That of {@code hello} was accepted, or has answered at the listed address. */
+    void addConnection(Connection connection, Hello hello) {
+        if (!hello.process().equals(acceptedProcess)) {
+            acceptedProcess = hello.process();
             List.copyOf(connections).forEach(Connection::close);
         }
+        acceptedCreationId = hello.creationId();
         connections.add(connection);
+    }
+
+    /** Closes the connections that were accepted only because this node did not know its creation id. */
+    void closeForeignConnections() {
+        if (!network.isSameCreation(acceptedCreationId)) {
+            List.copyOf(connections).forEach(Connection::close);
+        }
     }
 
     void removeConnection(Connection connection) {

@@ -109,7 +109,7 @@ class DuplicateNodeTest extends PeerFixture {
 
     private static Hello.Kind exchangeHellos(Socket socket, ClusterFile file, ProcessId process) throws IOException {
         byte[] hello =
-                new Hello(Hello.VERSION, file.clusterId(), Lane.CONTROL, 2, 1, process, Hello.Kind.NORMAL).encode();
+                new Hello(Hello.VERSION, file.clusterId(), Lane.CONTROL, 2, 1, process, 0, Hello.Kind.NORMAL).encode();
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
         output.writeInt(hello.length);
         output.write(hello);

@@ -26,6 +26,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RefusalTest extends PeerFixture {
     private static final Envelope REQUEST = createRequest(1, 10);
@@ -34,6 +36,22 @@ class RefusalTest extends PeerFixture {
     void nodeOfAnotherClusterIsRefused() throws Exception {
         TestPeer receiver = startPeer(createCluster("a", false), 1);
         assertRefused(startSender(createCluster("b", false), 2, receiver), receiver, REQUEST);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CONTROL", "TABLE"})
+    void nodeOfAnotherCreationIsRefusedOnceBothKnowTheirIds(Lane lane) throws Exception {
+        ClusterFile file = createCluster("a", false);
+        TestPeer receiver = startPeer(file, 1);
+        TestPeer sender = startSender(file, 2, receiver);
+        sender.setCreationId(7);
+        sender.send(1, lane, REQUEST);
+        takeEvent(receiver.deliveries);
+
+        receiver.setCreationId(8);
+
+        assertThat(takeEvent(sender.disconnects)).isEqualTo(1);
+        assertRefused(sender, receiver, REQUEST);
     }
 
     @Test

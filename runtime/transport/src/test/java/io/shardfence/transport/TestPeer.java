@@ -64,6 +64,13 @@ final class TestPeer implements Endpoint, AutoCloseable {
         runtime.execute(() -> runtime.getEnvironment().network().setNodes(List.of(node)));
     }
 
+    void setCreationId(long creationId) {
+        runtime.callOnEventLoop(() -> {
+            runtime.getEnvironment().network().setCreationId(creationId);
+            return creationId;
+        });
+    }
+
     void send(int peer, Lane lane, Envelope message) {
         TransferThread thread = runtime.getEnvironment().transferThread();
         if (lane == Lane.TABLE && thread != null) {

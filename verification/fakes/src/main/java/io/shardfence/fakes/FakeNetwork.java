@@ -4,6 +4,7 @@ import io.shardfence.fakes.FakeLane.Delivery;
 import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -195,6 +196,9 @@ public final class FakeNetwork {
             if (isRefusing(receiver)) {
                 sendDisconnectHint(receiver, sender);
             }
+        } else if (ports.containsKey(sender)
+                && !Topologies.isSameCreation(ports.get(sender).getCreationId(), port.getCreationId())) {
+            sendDisconnectHint(receiver, sender);
         } else if (port.getProcess().isPaused()) {
             port.getProcess().scheduleUs(0, () -> port.deliverMessage(sender, Protos.parse(Envelope.parser(), bytes)));
         } else {

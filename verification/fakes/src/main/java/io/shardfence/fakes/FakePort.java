@@ -19,6 +19,7 @@ public final class FakePort implements Network {
     private final FakeProcess process;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<Endpoint> transferEndpoints = new ArrayList<>();
+    private long creationId;
 
     FakePort(FakeNetwork network, int address, FakeProcess process) {
         this.network = network;
@@ -61,6 +62,15 @@ public final class FakePort implements Network {
     @Override
     public void setNodes(List<NodeInfo> nodes) {
         // The fake network routes by node id, so it needs no addresses.
+    }
+
+    @Override
+    public void setCreationId(long id) {
+        creationId = id;
+    }
+
+    long getCreationId() {
+        return creationId;
     }
 
     void deliverMessage(int sender, Envelope message) {

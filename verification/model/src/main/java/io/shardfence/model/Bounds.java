@@ -84,6 +84,7 @@ enum Bounds {
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
+    LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),
     RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 1; campaigners = 5"),
     TRUSTED_VOLUMES(
             Specification.BRANCHES_WITH_THREE_NODES,

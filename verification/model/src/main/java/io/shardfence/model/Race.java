@@ -137,6 +137,12 @@ public enum Race implements KnownRace {
     DECISIONS_ARE_COUNTED(
             Bounds.LOST_ENTRIES, "RollbackIsFenced", "Shards compare counts of the coordinator's entries."),
     LOST_TERM_IS_ROLLBACK(Bounds.LOST_ENTRIES, "NoFalseRollback", "A lost election counts as a lost decision."),
+    VERSION_ORDERS_PLACEMENTS(
+            Bounds.LOST_TOPOLOGIES, "PlacementIsKept", "A server takes any topology of a higher version."),
+    LATE_FOLLOWER_RELAYS(
+            Bounds.LOST_TOPOLOGIES, "LostPlacementIsNotAdopted", "A follower relays a topology that no leader has."),
+    VERSION_NAMES_TOPOLOGY(
+            Bounds.LOST_TOPOLOGIES, "ServerConverges", "Topologies match if their versions and placements do."),
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),

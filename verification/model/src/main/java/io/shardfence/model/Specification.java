@@ -16,6 +16,7 @@ enum Specification {
     PAUSE("pause.pml", "VOTERS 5"),
     GROWTH("growth.pml", "SERVERS 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
+    TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     BRANCHES_WITH_THREE_NODES("branches.pml", "NODES 3"),
     BRANCHES_WITH_FIVE_NODES("branches.pml", "NODES 5"),
     CUT("cut.pml", "ATTEMPTS 2"),

@@ -30,6 +30,7 @@ final class Workspace implements AutoCloseable {
             "restore.pml",
             "split.pml",
             "rollback.pml",
+            "topologies.pml",
             "branches.pml",
             "shard.pml",
             "state.pml",

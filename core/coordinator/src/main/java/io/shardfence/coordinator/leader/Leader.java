@@ -286,7 +286,6 @@ public final class Leader implements StateListener {
     @Override
     public void onSettingsChanged() {
         directives.markAllChanged();
-        topologyPublisher.onSettingsChanged();
     }
 
     private void advancePlacement() {

@@ -50,12 +50,15 @@ final class RollbackDetector {
         }
         Topology topology = context.state().getTopology();
         Decision decision = heartbeat.getPlacementDecision();
-        boolean hasOtherPlacement = !decision.equals(topology.getPlacementDecision())
-                && !Topologies.listCoordinators(topology).contains(node);
-        if (hasOtherPlacement && !context.state().decisions.contains(decision)) {
+        boolean isServer = !Topologies.listCoordinators(topology).contains(node);
+        if (isServer
+                && !decision.equals(topology.getPlacementDecision())
+                && !context.state().decisions.contains(decision)) {
             markRollback(MarkRollback.newBuilder().setServer(node), decision);
         } else if (heartbeat.getTopologyVersion() > topology.getVersion()
-                || (hasOtherPlacement && heartbeat.getTopologyVersion() == topology.getVersion())) {
+                || (isServer
+                        && heartbeat.getTopologyVersion() == topology.getVersion()
+                        && heartbeat.getTopologyLeadershipId() != topology.getLeadershipId())) {
             passTopologyVersion(heartbeat.getTopologyVersion());
         }
     }

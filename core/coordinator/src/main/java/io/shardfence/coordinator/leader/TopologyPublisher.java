@@ -1,6 +1,6 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.coordinator.monitor.ServerSettings;
+import io.shardfence.coordinator.monitor.TopologyRelay;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -17,21 +17,21 @@ final class TopologyPublisher {
 
     private final LeaderContext context;
     private final Int2LongLinkedOpenHashMap sentMsByNode = new Int2LongLinkedOpenHashMap();
-    private Envelope message;
+    private Topology published;
 
     TopologyPublisher(LeaderContext context) {
         this.context = context;
-        message = createMessage(context.state().getTopology());
+        published = context.state().getTopology();
     }
 
     /** Sends the topology to the servers of the old and the new version, if it changed, and returns whether it did. */
     boolean publishIfChanged() {
-        Topology previous = message.getCoordinatorHeartbeat().getTopology();
+        Topology previous = published;
         Topology current = context.state().getTopology();
         if (previous.getVersion() == current.getVersion()) {
             return false;
         }
-        message = createMessage(context.state().getTopology());
+        published = current;
         Stream.concat(previous.getNodesList().stream(), current.getNodesList().stream())
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
                 .map(NodeInfo::getId)
@@ -57,25 +57,16 @@ final class TopologyPublisher {
         }
     }
 
-    /** A new server must know its limits before it creates its first replica, so the topology carries them. */
-    void onSettingsChanged() {
-        message = createMessage(message.getCoordinatorHeartbeat().getTopology());
-    }
-
     void onDisconnect(int node) {
         sentMsByNode.remove(node);
     }
 
     private void sendTopology(int node) {
         sentMsByNode.put(node, context.getNowMs());
+        Envelope message = TopologyRelay.createMessage(
+                context.state(),
+                context.state().getSettings(),
+                context.liveness().getRecentHeartbeat(node));
         context.env().network().send(node, Lane.CONTROL, message);
-    }
-
-    private Envelope createMessage(Topology topology) {
-        return Envelope.newBuilder()
-                .setCoordinatorHeartbeat(
-                        ServerSettings.createHeartbeat(context.state().getSettings())
-                                .setTopology(topology))
-                .build();
     }
 }

@@ -1,14 +1,14 @@
 package io.shardfence.coordinator.monitor;
 
+import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
-import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.Replica;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's answer to a server that stays behind. The leader may have joined after the server's topology version, and
@@ -25,24 +25,24 @@ public final class TopologyRelay {
         this.network = network;
     }
 
-    public void onHeartbeat(int node, ServerHeartbeat heartbeat, Topology applied, @Nullable Settings settings) {
-        if (heartbeat.getTopologyVersion() >= applied.getVersion()) {
-            outdatedHeartbeatCounts.remove(node);
-        } else if (outdatedHeartbeatCounts.addTo(node, 1) + 1 >= HEARTBEATS_PER_RELAY) {
-            outdatedHeartbeatCounts.remove(node);
-            sendTopology(node, applied, settings);
-        }
+    /** A new server must know its limits before it creates its first replica, so the topology carries {@code settings}. */
+    public static Envelope createMessage(ClusterState state, Settings settings, ServerHeartbeat heartbeat) {
+        return Envelope.newBuilder()
+                .setCoordinatorHeartbeat(ServerSettings.createHeartbeat(settings)
+                        .setTopology(state.getTopology())
+                        .addAllDecisions(state.decisions.listDecisions(heartbeat.getPlacementDecision())))
+                .build();
     }
 
-    private void sendTopology(int node, Topology applied, @Nullable Settings settings) {
-        if (!Topologies.listCoordinators(applied).contains(node)) {
-            network.send(
-                    node,
-                    Lane.CONTROL,
-                    Envelope.newBuilder()
-                            .setCoordinatorHeartbeat(
-                                    ServerSettings.createHeartbeat(settings).setTopology(applied))
-                            .build());
+    /** A {@code state} that no leader shares may be of a history that a rollback has lost. */
+    public void onHeartbeat(int node, ServerHeartbeat heartbeat, ClusterState state, Replica replica) {
+        if (heartbeat.getTopologyVersion() >= state.getTopology().getVersion()) {
+            outdatedHeartbeatCounts.remove(node);
+        } else if (outdatedHeartbeatCounts.addTo(node, 1) + 1 >= HEARTBEATS_PER_RELAY
+                && replica.matchesLeader()
+                && !Topologies.listCoordinators(state.getTopology()).contains(node)) {
+            outdatedHeartbeatCounts.remove(node);
+            network.send(node, Lane.CONTROL, createMessage(state, ServerSettings.getSettings(state, node), heartbeat));
         }
     }
 }

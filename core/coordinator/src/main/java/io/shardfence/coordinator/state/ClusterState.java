@@ -176,6 +176,9 @@ public final class ClusterState implements CoordinatorView {
         long restoreVersion = restores.getRecord().getVersion();
         Topology topology = getTopology();
         ActionResult result = rolledBack && changesPlacement(action) ? ActionResult.of(false) : dispatchAction(action);
+        if (getTopology().getVersion() != topology.getVersion() || (action.hasInitialize() && result.accepted())) {
+            membership.setLeadershipId(decisions.getLeadershipId());
+        }
         if (!Topologies.haveSamePlacement(topology, getTopology())) {
             membership.setPlacementDecision(decisions.recordDecision());
         } else if (decisions.isEmpty()

@@ -52,6 +52,11 @@ public final class DecisionHistory {
         return Decisions.includes(listDecisions(decision), decision);
     }
 
+    /** Returns that of the entry that is being applied. */
+    long getLeadershipId() {
+        return entry.getLeadershipId();
+    }
+
     boolean isEmpty() {
         return recent.isEmpty();
     }

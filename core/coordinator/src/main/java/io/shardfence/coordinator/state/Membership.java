@@ -199,6 +199,14 @@ public final class Membership {
     }
 
     /** Completes the version that the present action has published. */
+    void setLeadershipId(long leadershipId) {
+        topology = topology.toBuilder()
+                .setLeadershipId(leadershipId)
+                .setCreationId(topology.getVersion() == 1 ? leadershipId : topology.getCreationId())
+                .build();
+    }
+
+    /** As {@link #setLeadershipId}. */
     void setPlacementDecision(Decision decision) {
         topology = topology.toBuilder().setPlacementDecision(decision).build();
     }

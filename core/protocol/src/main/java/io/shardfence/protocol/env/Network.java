@@ -22,4 +22,7 @@ public interface Network {
 
     /** Replaces the addresses of the nodes. */
     void setNodes(List<NodeInfo> nodes);
+
+    /** From now on exchanges no message with a node that has set another id. 0 matches every id. See journal/bug-history-8.md. */
+    default void setCreationId(long creationId) {}
 }

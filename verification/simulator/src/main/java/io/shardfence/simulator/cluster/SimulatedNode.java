@@ -40,6 +40,7 @@ public final class SimulatedNode {
     private long deferDelayUs;
     private long storeWriteCostUs;
     private boolean retired;
+    private boolean forcesBootstrap;
 
     SimulatedNode(SimulatedCluster cluster, NodeInfo info) {
         this.cluster = cluster;
@@ -64,6 +65,13 @@ public final class SimulatedNode {
         } catch (DiskFailureException e) {
             cluster.getTimeline().addLine(() -> this + " refuses to start: " + e.getMessage());
         }
+    }
+
+    /** As {@link #start} with {@code --bootstrap}, which is otherwise given only until the cluster has formed. */
+    public void startWithBootstrap() {
+        forcesBootstrap = true;
+        start();
+        forcesBootstrap = false;
     }
 
     /** Ends the node for good, as an operator does after its removal. */
@@ -217,7 +225,8 @@ public final class SimulatedNode {
         ClusterSpec spec = cluster.getClusterFile();
         DamagedStores damagedStores = new FakeDamagedStores(disk, process, this::restartOnDisk);
         if (isCoordinator()) {
-            boolean bootstrap = cluster.getTopology().getVersion() == 0 && !damagedStores.hasKeptStores();
+            boolean bootstrap =
+                    (forcesBootstrap || cluster.getTopology().getVersion() == 0) && !damagedStores.hasKeptStores();
             coordinator = new CoordinatorNode(
                     env, logStore, stateStore, spec, bootstrap, rules.createCoordinatorRules(), options);
             port.addEndpoint(coordinator);
