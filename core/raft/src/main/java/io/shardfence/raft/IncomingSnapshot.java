@@ -43,6 +43,7 @@ final class IncomingSnapshot {
     private long lastProgressMs;
     private long lastHeardMs;
     private long nextPullMs = Long.MIN_VALUE;
+    /** Set from a table that did not fit until the next one is stored. No table is fetched before this time. */
     private long noSpaceUntilMs = Long.MIN_VALUE;
 
     /** {@code onIngested} runs after the last table is ingested. */
@@ -99,7 +100,7 @@ final class IncomingSnapshot {
             return RebuildWait.REBUILD_WAIT_PAUSED;
         }
         if (tables.isEmpty()) {
-            return host.getNowMs() < noSpaceUntilMs
+            return noSpaceUntilMs != Long.MIN_VALUE
                     ? RebuildWait.REBUILD_WAIT_DISK_SPACE
                     : RebuildWait.REBUILD_WAIT_SOURCE;
         }
@@ -261,6 +262,7 @@ final class IncomingSnapshot {
             }
             if (succeeded) {
                 stored = true;
+                noSpaceUntilMs = host.getNowMs() < noSpaceUntilMs ? noSpaceUntilMs : Long.MIN_VALUE;
                 discard();
                 ingestTables();
             } else {

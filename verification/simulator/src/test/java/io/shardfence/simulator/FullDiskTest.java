@@ -82,6 +82,10 @@ class FullDiskTest {
         startClusterWithCapacity(2 * CAPACITY_BYTES);
         // The leader's disk is too small to retain the log for the follower.
         SimulatedNode follower = overfillFollower("waiting for disk space");
+        for (int count = 0; count < 30; count++) {
+            cluster.getScheduler().runFor(100);
+            assertThat(simulation.readStatus().getProblems(0).getReason()).contains("waiting for disk space");
+        }
 
         beginReshard();
         waitForCommit();
