@@ -153,9 +153,10 @@ public final class NodeProcess {
         directory.getStartupLinks().deleteLinks();
         listening = true;
         if (node.role() == NodeEntry.Role.SERVER && groupSizeFile.getGroupSize() == 1) {
-            runtime.awaitAdmission(ADMISSION_TIMEOUT_MS);
+            runtime.listenAndAwaitAdmission(node.listenHost(), node.peerPort(), ADMISSION_TIMEOUT_MS);
+        } else {
+            runtime.listenForPeers(node.listenHost(), node.peerPort());
         }
-        runtime.listenForPeers(node.listenHost(), node.peerPort());
         List<Listener> listeners = new ArrayList<>();
         if (node.role() == NodeEntry.Role.SERVER) {
             listeners.add(startRespServer(context));

@@ -8,6 +8,17 @@ final class Admission {
     private final CompletableFuture<Boolean> acceptance = new CompletableFuture<>();
     private volatile boolean refused;
 
+    /** While true, this process may be a copy, and serves no client. */
+    private volatile boolean pending;
+
+    boolean isPending() {
+        return pending;
+    }
+
+    void setPending(boolean isPending) {
+        pending = isPending;
+    }
+
     void recordAcceptance() {
         acceptance.complete(true);
     }

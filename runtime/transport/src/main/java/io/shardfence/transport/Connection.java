@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One TCP connection: its handshake, then its incoming messages. Any error closes this connection only. */
 final class Connection extends ChannelInboundHandlerAdapter {
     static final long HANDSHAKE_TIMEOUT_MS = 15_000;
+    private static final long ADMISSION_POLL_INTERVAL_MS = 20;
 
     private final PeerNetwork network;
     private final Channel channel;
@@ -35,7 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The other side closes once it has read the reply to its hello. Closing here could discard that reply. */
     private boolean discardsInput;
 
-    /** While the arbiter decides: the input that had arrived before reading stopped. */
+    /** While the arbiter decides, or a client waits for the admission: the input that had arrived before reading stopped. */
     private @Nullable List<ByteBuf> pendingInput;
 
     /** An outbound connection to node {@code dialedId} has a {@code link} or a {@code probe}. An inbound one has id 0, and neither. */
@@ -150,7 +151,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void completeHandshake(Hello hello) throws IOException {
-        if (isInbound() && hello.sourceId() == 0) {
+        if (isInbound() && hello.sourceId() == 0 && network.getAdmission().isPending()) {
+            pendingInput = new ArrayList<>();
+            answerClientAfterAdmission(hello);
+        } else if (isInbound() && hello.sourceId() == 0) {
             completeClientHandshake(hello);
         } else if (isInbound()) {
             completeNodeHandshake(hello);
@@ -210,6 +214,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     channel,
                     new ProtocolException("another process answers at the address of node " + hello.sourceId()));
         }
+        readPendingInput();
+    }
+
+    /** The handshake timer ends the wait. */
+    private void answerClientAfterAdmission(Hello hello) {
+        if (closed) {
+            return;
+        } else if (network.getAdmission().isPending()) {
+            network.getScheduler().schedule(ADMISSION_POLL_INTERVAL_MS, () -> answerClientAfterAdmission(hello));
+            return;
+        }
+        try {
+            completeClientHandshake(hello);
+        } catch (IOException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+        readPendingInput();
+    }
+
+    private void readPendingInput() {
         for (ByteBuf buffer : takePendingInput()) {
             try {
                 readBuffer(buffer);

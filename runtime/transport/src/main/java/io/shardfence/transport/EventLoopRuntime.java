@@ -160,11 +160,16 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
     }
 
     /**
-     * Blocks until another node has accepted this process as its node. After {@code timeoutMs} it also returns if none has refused
-     * it in that time.
+     * As {@link #listenForPeers}, but blocks, and lets clients wait, until another node has accepted this process as its node. After
+     * {@code timeoutMs} it also returns if none has refused it in that time. Nodes are answered at once, because the process that
+     * answers at the listed address wins against a copy.
      */
-    public void awaitAdmission(long timeoutMs) {
-        network.getAdmission().awaitResult(timeoutMs);
+    public void listenAndAwaitAdmission(String host, int port, long timeoutMs) {
+        Admission admission = network.getAdmission();
+        admission.setPending(true);
+        listenForPeers(host, port);
+        admission.awaitResult(timeoutMs);
+        admission.setPending(false);
     }
 
     /** Stops the logic, closes every connection and ends the thread. */

@@ -5,14 +5,19 @@ import static io.shardfence.transport.TestPeer.takeEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.config.ClusterFile;
+import io.shardfence.config.ClusterFileBuilder;
+import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Lane;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +65,41 @@ class DuplicateNodeTest extends PeerFixture {
     }
 
     @Test
+    void listedProcessThatAwaitsItsAdmissionReplacesACopy() throws Exception {
+        ClusterFile file = createCluster("cluster", false);
+        TestPeer receiver = startPeer(file, 1);
+        TestPeer original = startSender(file, 2, receiver);
+        receiver.setAddress(2, HOST, original.getPort());
+        TestPeer copy = startPeer(moveNodes(file), 2);
+        copy.setAddress(1, HOST, receiver.getPort());
+        copy.send(1, Lane.DATA, createRequest(2, 0));
+        takeEvent(receiver.deliveries);
+
+        CompletableFuture<Void> admission = listenAndAwaitAdmission(original);
+        sendUntilEvent(original, Lane.CONTROL, receiver.deliveries);
+
+        admission.get();
+        assertThat(sendUntilEvent(copy, Lane.DATA, copy.failures)).hasMessageContaining("another process");
+    }
+
+    @Test
+    void clientWaitsForTheAdmission() throws Exception {
+        ClusterFile file = createCluster("cluster", false);
+        TestPeer receiver = startPeer(file, 1);
+        TestPeer node = startSender(file, 2, receiver);
+        CompletableFuture<Void> admission = listenAndAwaitAdmission(node);
+        TestPeer client = startPeer(file, 0);
+        client.setAddress(2, HOST, node.getPort());
+        client.send(2, Lane.DATA, createRequest(5, 100_000));
+        assertThat(node.deliveries.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+        sendUntilEvent(node, Lane.CONTROL, receiver.deliveries);
+
+        admission.get();
+        assertThat(takeEvent(node.deliveries).message()).isEqualTo(createRequest(5, 100_000));
+    }
+
+    @Test
     void restartReplacesAHalfOpenConnectionIfTheListedAddressIsUnreachable() throws Exception {
         ClusterFile file = createCluster("cluster", false);
         TestPeer receiver = startReceiverWithUnreachablePeer(file);
@@ -87,6 +127,43 @@ class DuplicateNodeTest extends PeerFixture {
         }
 
         connectUntilAccepted(receiver, file, new ProcessId(2, 8));
+    }
+
+    /** Returns once the port is open. The result completes with the admission. */
+    private static CompletableFuture<Void> listenAndAwaitAdmission(TestPeer peer) throws IOException {
+        peer.stopListening();
+        CompletableFuture<Void> admission = CompletableFuture.runAsync(
+                () -> peer.runtime.listenAndAwaitAdmission(HOST, peer.getPort(), TimeUnit.MINUTES.toMillis(1)),
+                task -> new Thread(task).start());
+        while (true) {
+            try {
+                new Socket(InetAddress.getLoopbackAddress(), peer.getPort()).close();
+                return admission;
+            } catch (ConnectException e) {
+                assertThat(admission).isNotDone();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }
+        }
+    }
+
+    /** Returns the file of the same cluster with other ports. */
+    private static ClusterFile moveNodes(ClusterFile file) {
+        ClusterFile moved = new ClusterFileBuilder(file.path())
+                .addNode(NodeEntry.Role.COORDINATOR, HOST, "", 11, 12, 0)
+                .addNode(NodeEntry.Role.SERVER, HOST, "", 13, 14, 15)
+                .addNode(NodeEntry.Role.SERVER, HOST, "", 16, 17, 18)
+                .setReplicaCount(1)
+                .build();
+        return new ClusterFile(
+                file.path(),
+                file.clusterId(),
+                file.chunkCount(),
+                file.maxConcurrentMoves(),
+                file.stopped(),
+                null,
+                moved.nodes(),
+                file.leavingNames(),
+                file.shards());
     }
 
     /** Another node listens at the address that the result has for node 2. */
