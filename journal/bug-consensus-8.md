@@ -36,6 +36,7 @@ Positions compare by term first, so peers that have elected a leader since pass 
 
 **Cost.** A group of three waits for `recover --trust-disks` if one store is damaged, a peer has restarted without a token, and the damaged log is longer than the peers' or its end is unknown. Damage in the newest segment hides the end
 of every group that was idle since. `damaged/` is then renamed instead of deleted. The write path is unchanged.
+On real processes, all nodes were killed and the newest segment of one server, or of one coordinator, was halved. Its groups waited, `status` named the remedy, and after that command all 300 rows were read.
 
 **Limit.** By reading: an old disk's token is still granted if no later start of that server ever reached the coordinators. An old disk beside an *empty* one remains outside the guarantees.
 

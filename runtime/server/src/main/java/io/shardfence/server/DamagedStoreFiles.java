@@ -29,7 +29,7 @@ final class DamagedStoreFiles implements DamagedStores {
     void replaceUnusableStores(Throwable corruption) {
         if (!hasKeptStores) {
             LOG.error("a store is corrupt: {}", StorageException.describeProblem(corruption));
-            LOG.warn("no operator is needed: the node moves its stores to {} and restarts", stores.getKeptPath());
+            LOG.warn("the node moves its stores to {} and restarts", stores.getKeptPath());
             restartAfter(() -> stores.requestReplacement(true));
         }
     }
