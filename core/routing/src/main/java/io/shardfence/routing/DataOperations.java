@@ -387,7 +387,7 @@ final class DataOperations {
             case RESULT_CODE_UNCONFIRMED -> {
                 operation.hasShardConflict = true;
                 if (operation.isAbandoned()) {
-                    onOvertaken(operation, nowMs);
+                    failUnlessSuperseded(operation, OVERTAKEN_CAUSE, nowMs);
                 } else {
                     retryOperation(operation, "did not receive the confirmation in time", 0, nowMs);
                 }
@@ -414,19 +414,19 @@ final class DataOperations {
             }
             default -> {
                 operation.ambiguousAttemptCount++;
-                failOperation(operation, Status.UNAVAILABLE, FORGOTTEN_CAUSE);
+                failUnlessSuperseded(operation, FORGOTTEN_CAUSE, nowMs);
             }
         }
     }
 
-    /** The retry of an abandoned SET may have been overtaken only by the later SETs of its own pipeline. */
-    private void onOvertaken(PendingOperation operation, long nowMs) {
+    /** A SET that its shard cannot apply any more still succeeds if a later SET of its chain does. */
+    private void failUnlessSuperseded(PendingOperation operation, String cause, long nowMs) {
         if (SetChains.isSuperseded(operation)) {
             finishOperation(operation, new DataResult(Status.OK, ByteString.EMPTY, ""));
         } else if (SetChains.hasSuccessor(operation) && pending.containsKey(SetChains.getLastSequence(operation))) {
-            retryOperation(operation, OVERTAKEN_CAUSE, MIN_SWEEP_INTERVAL_MS, nowMs);
+            retryOperation(operation, cause, MIN_SWEEP_INTERVAL_MS, nowMs);
         } else {
-            failOperation(operation, Status.UNAVAILABLE, OVERTAKEN_CAUSE);
+            failOperation(operation, Status.UNAVAILABLE, cause);
         }
     }
 

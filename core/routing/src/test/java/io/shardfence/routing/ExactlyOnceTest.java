@@ -19,6 +19,7 @@ import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.routing.ScriptedCluster.Sent;
 import org.junit.jupiter.api.Test;
 
@@ -236,6 +237,32 @@ class ExactlyOnceTest {
         assertThat(cluster.takeOperation().message().getEpoch()).isEqualTo(1);
         cluster.sendResult(second, createResult(RESULT_CODE_STALE_EPOCH).setMinEpoch(5));
         assertThat(cluster.takeOperation().message().getEpoch()).isEqualTo(5);
+    }
+
+    @Test
+    void forgottenSetSucceedsWithItsSuccessor() {
+        assertThat(runForgottenSet(RESULT_CODE_OK)).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void forgottenSetWhoseSuccessorFailsIsUnknown() {
+        assertThat(runForgottenSet(RESULT_CODE_INVALID)).isEqualTo(Status.UNKNOWN);
+    }
+
+    private Status runForgottenSet(ResultCode successorCode) {
+        cluster.writeKey("key");
+        Sent<Operation> first = cluster.takeOperation();
+        cluster.writeKey("key");
+        Sent<Operation> second = cluster.takeOperation();
+
+        cluster.sendResult(first, RESULT_CODE_UNKNOWN);
+        assertThat(cluster.results).isEmpty();
+        cluster.sendResult(second, successorCode);
+        cluster.results.clear();
+        Sent<Operation> retry = cluster.takeOperation();
+        assertThat(retry.message().getAmbiguous()).isTrue();
+        cluster.sendResult(retry, RESULT_CODE_UNKNOWN);
+        return cluster.waitForResult().status();
     }
 
     private void expectAmbiguousRetry() {
