@@ -160,9 +160,9 @@ final class RouteTable {
     }
 
     private void adoptTopology(Topology next) {
-        // Version 0 comes from a file, whose chunk count may be wrong.
-        if (knownTopology.getVersion() == 0
-                && next.getChunkCount() >> next.getSplitCount() != knownTopology.getChunkCount()) {
+        // A cluster file may have a wrong chunk count, and a cluster may be created again with another.
+        if (next.getChunkCount() >> next.getSplitCount()
+                != knownTopology.getChunkCount() >> knownTopology.getSplitCount()) {
             space = new ChunkSpace(next.getChunkCount());
             pages.clear();
         }

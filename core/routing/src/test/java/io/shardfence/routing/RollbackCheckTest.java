@@ -98,6 +98,19 @@ class RollbackCheckTest {
         assertThat(cluster.client.getTopology()).isEqualTo(current);
     }
 
+    @Test
+    void chunkCountOfARecreatedClusterIsAdoptedAlthoughTheVersionsHaveCaughtUp() {
+        answerCheck(createTopology(6, REPLICAS).toBuilder().setChunkCount(24).build(), 9);
+        cluster.scheduler.runFor(5_000);
+        cluster.writeKey("key");
+        cluster.adminRequests.clear();
+
+        cluster.sendResult(cluster.takeOperation(), RESULT_CODE_NOT_OWNER);
+
+        assertThat(cluster.adminRequests)
+                .anyMatch(sent -> sent.message().getRoutePage().getChunkCount() == 24);
+    }
+
     private void answerCheck(Topology topology, long mapVersion) {
         cluster.adminRequests.clear();
         cluster.client.onMessage(
