@@ -7,6 +7,6 @@
 **Fix.** Until the handshake ends, the TLS handler gets copies of at most 16 KiB. A node has at most one connection before its hello for each 256 KiB of heap, and closes the oldest.
 Once the RESP port used the [JDK's engine](bug-clients-6.md), 9,000 such connections to it ended a server with a heap of 256 MiB too, which they had not before. It now has the same limit before `AUTH`.
 
-**Cost.** One copy of each handshake's bytes. The TLS buffers of authenticated RESP connections and of HTTP connections are still bounded only by their connection limits: by arithmetic, 10,000 RESP connections can hold over 300 MiB, which needs about the default heap.
+**Cost.** One copy of each handshake's bytes. Authenticated connections were left to [wire-6](bug-wire-6.md).
 
 **Test.** `HandshakeMemoryTest` and `RespConnectionTest.newerConnectionsDisplaceOnlyOneThatHasNotAuthenticated`.

@@ -26,7 +26,11 @@ public final class RespServer {
     /** The TLS buffers that a connection can hold before AUTH, which no account counts. */
     private static final long UNAUTHENTICATED_CONNECTION_BYTES = 64 << 10;
 
+    /** The same after AUTH: what an incomplete record holds. In total they may equal the memory budget. */
+    private static final long TLS_CONNECTION_BYTES = 32 << 10;
+
     private final RouterContext router;
+    private final long maxConnectionCount;
     private final SocketBudget sockets;
     private final @Nullable String password;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
@@ -55,12 +59,15 @@ public final class RespServer {
                 new ClosedConnections(budget.getLimitBytes()));
         this.sockets = sockets;
         this.password = password;
+        this.maxConnectionCount = password == null
+                ? MAX_CONNECTION_COUNT
+                : Math.min(MAX_CONNECTION_COUNT, budget.getLimitBytes() / TLS_CONNECTION_BYTES);
         // A script may close its output before its connection is accepted, when it is too late to ask for times.
         var unused = executor.scheduleWithFixedDelay(
                 keyspace::pollServerTimes, 0, LoopMonitor.TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** {@code password} is null if clients need no AUTH. */
+    /** {@code password} is null if clients need neither TLS nor AUTH. */
     public RespServer(
             EventExecutor executor,
             MemoryBudget budget,
@@ -73,9 +80,9 @@ public final class RespServer {
     /** Serves {@code channel}, which must run on the client's event loop. */
     public void acceptConnection(Channel channel) {
         Consumer<Caller> abandonment = prepareBacklogAbandonment();
-        boolean isFull = connections.size() >= MAX_CONNECTION_COUNT;
+        boolean isFull = connections.size() >= maxConnectionCount;
         if (isFull || !sockets.admitClient(channel)) {
-            String limit = isFull ? String.valueOf(MAX_CONNECTION_COUNT) : sockets.describeClientLimit();
+            String limit = isFull ? String.valueOf(maxConnectionCount) : sockets.describeClientLimit();
             ByteBuf output = channel.alloc().buffer();
             new Reply.Line('-', "ERR max number of clients reached: " + limit).writeTo(output);
             var unused = channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);

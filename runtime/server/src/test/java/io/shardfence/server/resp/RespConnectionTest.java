@@ -2,6 +2,7 @@ package io.shardfence.server.resp;
 
 import static io.shardfence.server.resp.TestConnection.encodeBulk;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -358,6 +359,26 @@ class RespConnectionTest {
         }
 
         assertThat(guarded.channel.isOpen()).isEqualTo(authenticates);
+    }
+
+    @Test
+    void smallHeapLimitsTheAuthenticatedConnections() {
+        TestConnection guarded = new TestConnection(1, "secret", 1 << 20);
+        guarded.runCommand("AUTH", "secret");
+        int openCount = 1;
+
+        for (int index = 0; index < 100; index++) {
+            EmbeddedChannel channel = new EmbeddedChannel();
+            guarded.server.acceptConnection(channel);
+            if (channel.isOpen()) {
+                channel.writeInbound(Unpooled.copiedBuffer("AUTH secret\r\n", ISO_8859_1));
+                guarded.runLoop(2);
+                channel.releaseOutbound();
+                openCount++;
+            }
+        }
+
+        assertThat(openCount).isEqualTo(32);
     }
 
     @Test

@@ -20,9 +20,13 @@ final class TestConnection {
     final EmbeddedChannel channel = new EmbeddedChannel();
 
     TestConnection(long seed, String password) {
+        this(seed, password, 512 << 20);
+    }
+
+    TestConnection(long seed, String password, long budgetBytes) {
         keyspace = new FakeKeyspace(seed);
         channel.freezeTime();
-        budget = new MemoryBudget(channel.eventLoop(), 512 << 20, warning -> {});
+        budget = new MemoryBudget(channel.eventLoop(), budgetBytes, warning -> {});
         server = new RespServer(channel.eventLoop(), budget, SocketBudget.createUnlimited(), keyspace, password);
         server.acceptConnection(channel);
     }
