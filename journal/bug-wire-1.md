@@ -28,4 +28,9 @@ The command has arrived, and waits behind others. The link is cut, and the clien
 **Why the rest has no fix.** If the link is cut after the last reply, the router receives exactly the packets of a client that waits, while a second client writes the key. That client's write should succeed.
 The router can only refuse every overtaken write that has waited, which fails waiting clients on busy keys. A withheld byte would tell them apart, but not before the first reply, and it would delay a reply of every small pipeline.
 
+## A timeout without a close
+
+The router receives the same packets from a client that has timed out after T as from one that still waits. It can only refuse each write that is older than some bound, which protects the clients whose T is above that bound, and
+fails the waiting ones. [stock-2](bug-stock-2.md) sets the bound for default settings. Of the tested clients only Lettuce needs it: node-redis 6.4 did not time out a command that it had sent, in 9 s without a reply.
+
 **Test.** The expected failure `verification/regressions/cases/wire_1.py`.
