@@ -16,8 +16,24 @@ public final class Decisions {
                                 && known.getIndex() >= decision.getIndex());
     }
 
+    /** Returns the decision that stands for the first {@code actionCount} actions of data directory 5 and earlier. */
+    public static Decision createLegacy(long actionCount) {
+        return Decision.newBuilder().setIndex(actionCount).build();
+    }
+
     /** Returns the last decision from which {@code directive} was derived. */
     public static Decision getLatest(Directive directive) {
-        return directive.getDecisionsCount() == 0 ? Decision.getDefaultInstance() : directive.getDecisions(0);
+        return directive.getDecisionsCount() == 0
+                ? createLegacy(directive.getActionCount())
+                : directive.getDecisions(0);
+    }
+
+    /** Returns whether {@code directive} is known to include the decisions of {@code fence}, which is of an earlier term. */
+    public static boolean includesFence(Directive directive, Directive fence) {
+        return includes(
+                directive.getDecisionsCount() == 0
+                        ? List.of(createLegacy(directive.getInheritedActionCount()))
+                        : directive.getDecisionsList(),
+                getLatest(fence));
     }
 }

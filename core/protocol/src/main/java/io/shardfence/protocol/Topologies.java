@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /** The rules of a topology that several modules apply. Node id 0 means none. */
 public final class Topologies {
@@ -150,6 +152,13 @@ public final class Topologies {
         return first.getVersion() == second.getVersion()
                 || (first.getChunkCount() == second.getChunkCount()
                         && listNodeSets(first).equals(listNodeSets(second)));
+    }
+
+    /** Returns a hash of what {@link #haveSamePlacement} compares, which is the same in every process. */
+    public static int hashPlacement(Topology topology) {
+        CRC32C checksum = new CRC32C();
+        checksum.update((topology.getChunkCount() + " " + listNodeSets(topology)).getBytes(StandardCharsets.US_ASCII));
+        return (int) checksum.getValue();
     }
 
     private static List<List<Integer>> listNodeSets(Topology topology) {

@@ -71,6 +71,7 @@ public final class ServerNode implements Endpoint {
     private final RetainedShards retainedShards;
     private Consumer<Topology> topologyListener = topology -> {};
     private List<Integer> savedCoordinators = List.of();
+    private int placementHash;
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
@@ -398,6 +399,7 @@ public final class ServerNode implements Endpoint {
         network.setCreationId(Topologies.getCreationId(getTopology()));
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
+        placementHash = Topologies.hashPlacement(getTopology());
         raftHost.setPausedRebuilds(
                 Topologies.listPausedRebuilds(getTopology(), server.env().nodeId()));
     }
@@ -456,6 +458,7 @@ public final class ServerNode implements Endpoint {
                         .setTopologyLeadershipId(getTopology().getLeadershipId())
                         .setPlacementDecision(getTopology().getPlacementDecision())
                         .addAllSavedCoordinators(savedCoordinators)
+                        .setPlacementHash(placementHash)
                         .setDisk(describeDisk())
                         .setTransferLimit(transferControl.describeLimit())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())

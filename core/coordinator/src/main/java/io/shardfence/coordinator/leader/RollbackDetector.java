@@ -38,7 +38,7 @@ final class RollbackDetector {
             return;
         }
         if (!context.state().decisions.contains(report.getDecision())) {
-            markRollback(MarkRollback.newBuilder().setShard(report.getShard()), report.getDecision());
+            markRollback(MarkRollback.newBuilder().setShard(report.getShard()).setDecision(report.getDecision()));
         } else if (report.getTerm() > context.term() || context.repeatsTerm(report)) {
             passTerm(report.getTerm());
         }
@@ -54,7 +54,13 @@ final class RollbackDetector {
         if (isServer
                 && !decision.equals(topology.getPlacementDecision())
                 && !context.state().decisions.contains(decision)) {
-            markRollback(MarkRollback.newBuilder().setServer(node), decision);
+            markRollback(MarkRollback.newBuilder().setServer(node).setDecision(decision));
+        } else if (heartbeat.getTopologyVersion() > topology.getVersion()
+                && heartbeat.hasPlacementHash()
+                && decision.getIndex() == 0
+                && heartbeat.getPlacementHash() != Topologies.hashPlacement(topology)) {
+            // The lost placement is of data directory 5 or earlier, which named no decision.
+            markRollback(MarkRollback.newBuilder().setServer(node));
         } else if (heartbeat.getTopologyVersion() > topology.getVersion()
                 || (isServer
                         && heartbeat.getTopologyVersion() == topology.getVersion()
@@ -63,9 +69,9 @@ final class RollbackDetector {
         }
     }
 
-    private void markRollback(MarkRollback.Builder mark, Decision lost) {
+    private void markRollback(MarkRollback.Builder mark) {
         isMarking = true;
-        proposer.submitAction(CoordinatorAction.newBuilder().setMarkRollback(mark.setDecision(lost)), result -> {
+        proposer.submitAction(CoordinatorAction.newBuilder().setMarkRollback(mark), result -> {
             isMarking = false;
             if (context.state().isRolledBack()) {
                 LOG.error(
@@ -73,7 +79,7 @@ final class RollbackDetector {
                         ClusterState.ROLLBACK_REASON,
                         context.term(),
                         mark.getServer() != 0 ? "server=" + mark.getServer() : "shard=" + mark.getShard(),
-                        lost.getIndex());
+                        mark.getDecision().getIndex());
             }
         });
     }

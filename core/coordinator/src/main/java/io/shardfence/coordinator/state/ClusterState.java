@@ -172,6 +172,7 @@ public final class ClusterState implements CoordinatorView {
         context.clockOffsetUs = entry.getClockOffsetUs();
         context.timeUs = context.rules.getNextClusterTimeUs(context.timeUs, entry.getWallTimeUs());
         context.effects = context.tracer == Tracer.NONE ? null : ActionEffects.newBuilder();
+        decisions.countLegacyAction();
         boolean wasHeld = holds.isHeld();
         long restoreVersion = restores.getRecord().getVersion();
         Topology topology = getTopology();

@@ -23,6 +23,9 @@ public final class DecisionHistory {
     DecisionHistory(KeyValueStore store, CoordinatorCheckpoint checkpoint) {
         this.store = store;
         recent = new ArrayList<>(checkpoint.getRecentDecisionsList());
+        if (checkpoint.getActionCount() > 0) {
+            recent.add(Decisions.createLegacy(checkpoint.getActionCount()));
+        }
     }
 
     /** Names the entry that is applied next. */
@@ -57,8 +60,17 @@ public final class DecisionHistory {
         return entry.getLeadershipId();
     }
 
+    /** Returns whether no entry with a leadership id is a decision yet. */
     boolean isEmpty() {
-        return recent.isEmpty();
+        return recent.isEmpty() || recent.get(0).getLeadershipId() == 0;
+    }
+
+    /** Counts an action of data directory 5 or earlier, as the fences of those releases did. It ignores a later one. */
+    void countLegacyAction() {
+        if (entry.getLeadershipId() == 0 && isEmpty()) {
+            long actionCount = recent.isEmpty() ? 0 : recent.remove(0).getIndex();
+            recent.add(Decisions.createLegacy(actionCount + 1));
+        }
     }
 
     /** Marks the entry that is being applied as a decision, and returns it. */

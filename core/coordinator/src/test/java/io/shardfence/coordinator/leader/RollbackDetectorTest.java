@@ -7,6 +7,7 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
@@ -93,6 +94,29 @@ class RollbackDetectorTest {
         cluster.scheduler.runFor(10_000);
 
         assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    /** Such a topology names no decision. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostTopologyOfDataDirectory5IsARollbackIfItsPlacementDiffers(boolean addsNode) {
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.shards.silentShards.addAll(List.of(0, 1));
+        cluster.shards.heartbeatEditor = (topology, heartbeat) ->
+                heartbeat.clearPlacementDecision().setPlacementHash(Topologies.hashPlacement(topology));
+        cluster.runSuccessfully(
+                addsNode
+                        ? Commands.createNodeChange(
+                                "add",
+                                ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)))
+                        : Commands.createMaintenance("begin", "node-4", 60_000));
+        cluster.scheduler.runFor(1_000);
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.getStatus().getIdleReason().equals(ClusterState.ROLLBACK_REASON))
+                .isEqualTo(addsNode);
     }
 
     @Test

@@ -16,10 +16,10 @@ public class ShardRules {
      */
     public boolean isAboveFence(Directive directive, Directive fence) {
         return directive.getTerm() != fence.getTerm()
-                ? directive.getTerm() > fence.getTerm()
-                        && Decisions.includes(directive.getDecisionsList(), Decisions.getLatest(fence))
+                ? directive.getTerm() > fence.getTerm() && Decisions.includesFence(directive, fence)
                 : directive.getSequence() > fence.getSequence()
-                        && directive.getLeadershipId() == fence.getLeadershipId();
+                        && directive.getLeadershipId() == fence.getLeadershipId()
+                        && directive.getInheritedActionCount() == fence.getInheritedActionCount();
     }
 
     /** Returns whether a freeze blocks a write when its entry is applied, although it was admitted before the freeze. */

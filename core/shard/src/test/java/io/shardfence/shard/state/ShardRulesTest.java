@@ -2,6 +2,7 @@ package io.shardfence.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.Decisions;
 import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.Directive;
 import java.util.List;
@@ -37,9 +38,25 @@ class ShardRulesTest {
     }
 
     @Test
-    void fenceOfDataDirectory5AcceptsALaterTerm() {
+    void fenceOfDataDirectory5AcceptsOnlyALaterTermThatIncludesItsActions() {
+        Directive legacyFence = Directive.newBuilder()
+                .setTerm(1)
+                .setSequence(70)
+                .setActionCount(40)
+                .build();
+        Directive.Builder replayed =
+                Directive.newBuilder().setTerm(2).setSequence(1).setActionCount(50);
+
+        for (long actionCount : List.of(39L, 40L)) {
+            for (Directive.Builder directive : List.of(
+                    fence.toBuilder().addDecisions(Decisions.createLegacy(actionCount)),
+                    replayed.setInheritedActionCount(actionCount))) {
+                assertThat(ShardRules.DEFAULT.isAboveFence(directive.build(), legacyFence))
+                        .isEqualTo(actionCount == 40);
+            }
+        }
         assertThat(ShardRules.DEFAULT.isAboveFence(
-                        fence, Directive.newBuilder().setTerm(1).setSequence(70).build()))
+                        fence, legacyFence.toBuilder().clearActionCount().build()))
                 .isTrue();
     }
 
