@@ -1,15 +1,23 @@
-# founder-1: an absent founder counts as an empty disk (open)
+# founder-1: an absent founder counted as an empty disk
 
 **Found by** the simulator, in one of about 60,000 seeds: 303177 on commit 6c4d48d5. A shard [formed without a lost founder](bug-operator-10.md). A second replica then lost its disk, and the founder returned. The shard never served again.
 
-**Cause.** The founder never had a replica, so its disk is empty for this group. Two empty disks of three wait, although the third holds every write.
+**Cause.** The founder never had a replica, so it joined with an empty one. Two empty disks of three wait, although the third holds every write.
 
-**Why it stays.** No replica can tell this from a founder that joined, committed a write with the second replica alone, and then lost its disk too. Going on would lose that write without a sign.
-The third replica could record that it has never seen the founder, but a founder with its own permit can join without the third. The coordinator would have to commit each permit, and servers
-would have to ask it in every recovery. That changes the recovery protocol for a wait that loses nothing, so it was not built.
+**Fix.** A shard that becomes active beside a silent founder keeps its list of founders in the topology. A founder whose stored topology predates the shard writes the first entry from that list, as it would have at the formation,
+and then recovers like any replica. If its disk is current, that log is the truth. If it is old, so is that log, and it is the group's one wrong disk: `recovery.pml` already lets any disk go back to the first entry.
+A wiped server has no stored topology, and still joins empty.
 
-**Way out.** `recover --trust-disks`.
+| Rejected | Why |
+|---|---|
+| The third replica records that it never saw the founder | A founder with its own permit can join without the third. |
+| The coordinator commits each permit | Servers would have to ask it in every recovery. |
+| Survivors ignore the founder until both are up | `recover --trust-disks` needs them to hear it. |
 
-**Test.** `LostFounderTest.shardSurvivesAnEmptyDiskBeforeTheFounderReturns` is expected to fail, and checks the way out.
+**Wrong guesses.** At first no fix seemed possible without the coordinator, because only the founder's *replica* was considered, and not its topology. And the test first showed an old shard waiting too: its own filter dropped every batch that held a message of the new shard.
 
-**Wrong guess.** The test first showed an old shard waiting too, which looked like a worse bug. Its own filter dropped every batch that held a message of the new shard.
+**What remains.** A founder without any disk, as one that missed a new cluster's first start, equals a wiped one. If another replica is wiped and does not recover before that founder starts, the shard waits for `recover --trust-disks`.
+
+**Cost.** Until such a shard's replicas change, a founder's disk from before `shard add` counts as old instead of empty. Beside a second wrong disk, which promise 9 excludes, it can then lose writes where it waited before.
+
+**Test.** `LostFounderTest.shardSurvivesAnEmptyDiskBeforeTheFounderReturns`, also with a wiped founder, which must wait.

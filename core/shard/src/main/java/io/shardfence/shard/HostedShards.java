@@ -86,6 +86,7 @@ final class HostedShards implements StateMachine.Factory {
         if (topology.getVersion() <= appliedTopology.getVersion()) {
             return;
         }
+        Topology previous = appliedTopology;
         appliedTopology = topology;
         for (ShardInfo info : topology.getShardsList()) {
             if (!isAssigned(info)) {
@@ -95,6 +96,9 @@ final class HostedShards implements StateMachine.Factory {
             if (info.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
                 raftHost.bootstrapGroup(info.getId(), info.getReplicasList());
             } else {
+                if (hasMissedFormation(info, previous)) {
+                    raftHost.bootstrapGroup(info.getId(), info.getFoundersList());
+                }
                 raftHost.joinGroup(info.getId(), info.getReplicasList());
             }
             setTargetMembers(info.getId());
@@ -104,6 +108,16 @@ final class HostedShards implements StateMachine.Factory {
                 server.tableFiles().delete(file.table().getId());
             }
         }
+    }
+
+    /**
+     * A founder whose disk predates the shard has lost no replica, unless that disk is old. So it begins as it would have, and
+     * does not count as an empty disk. A wiped disk has no {@code previous} topology. See journal/bug-founder-1.md.
+     */
+    private boolean hasMissedFormation(ShardInfo info, Topology previous) {
+        return previous.getVersion() > 0
+                && info.getId() >= previous.getShardsCount()
+                && info.getFoundersList().contains(server.env().nodeId());
     }
 
     private void setTargetMembers(int shard) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import java.util.List;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -84,6 +85,7 @@ final class TopologyDriver {
                     ? Optional.empty()
                     : Optional.of(shard.toBuilder()
                             .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
+                            .addAllFounders(shard.getReplicasList().stream().allMatch(context.liveness()::isWorking) ? List.of() : shard.getReplicasList())
                             .build());
         }
         if (Topologies.isChangingReplicas(shard)
@@ -94,6 +96,7 @@ final class TopologyDriver {
                     .clearRebalancing()
                     .clearChangePaused()
                     .clearCancelsChange()
+                    .clearFounders()
                     .clearReplicas()
                     .addAllReplicas(shard.getTargetReplicasList())
                     .build());
