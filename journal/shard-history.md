@@ -55,5 +55,5 @@ A rolled-back coordinator's version is below the shards' for as many backups as 
 ## Cost
 
 - The first backup after the upgrade is full. So is one after a rollback beyond the previous backup.
-- A copy that 0.5.0 began restarts if its chunks change after the upgrade and before it resumes.
+- A copy that 0.5.0 began [restarts](bug-upgrade-2.md).
 - The model and the code were written together, not the model first.

@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
+import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.shard.state.ScriptedShard;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,8 @@ class CopySenderTest {
         CopySender sender = startSender(MovePhase.MOVE_PHASE_COPY);
         CopyCursor.Builder cursor = CopyCursor.newBuilder()
                 .setScanCursor(RowCursor.newBuilder().setPosition(1))
-                .setChangeCount(1);
+                .setChangeCount(1)
+                .setLastChange(getLastChange());
 
         sender.onReply(createRefusal(takeRequest(), cursor));
 
@@ -43,15 +45,13 @@ class CopySenderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void confirmedLeaderReportsACursorOfALostHistory(boolean confirmed) {
-        donor.leadershipId = 1;
         CopySender sender = startSender(MovePhase.MOVE_PHASE_COPY);
         CopyRequest scan = takeRequest();
         donor.writeRows(2, "value");
         CopyCursor.Builder cursor = CopyCursor.newBuilder()
                 .setScanComplete(true)
                 .setChangeCount(1)
-                .setLastChange(donor.createSource(1).buildPrepare().getLastChange().toBuilder()
-                        .setLeadershipId(2));
+                .setLastChange(getLastChange().toBuilder().setLeadershipId(2));
 
         sender.onReply(createRefusal(scan, cursor));
         assertThat(takeRequest().hasBatch()).isFalse();
@@ -87,7 +87,8 @@ class CopySenderTest {
                         .setScanComplete(true)
                         .setChangeCount(recipientChangeCount)
                         .setScanCursor(RowCursor.getDefaultInstance())
-                        .setPassChangeCount(CHANGED_KEY_COUNT)));
+                        .setPassChangeCount(CHANGED_KEY_COUNT)
+                        .setLastChange(getLastChange())));
         CopyRequest changes = takeRequest();
         assertThat(changes.getBatch().getTo().hasScanCursor()).isTrue();
         exhaustWriteCredit(sender);
@@ -114,7 +115,12 @@ class CopySenderTest {
         return byteCount;
     }
 
+    private ShardEntryId getLastChange() {
+        return donor.createSource(1).buildPrepare().getLastChange();
+    }
+
     private CopySender startSender(MovePhase phase) {
+        donor.leadershipId = 1;
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, phase));
         donor.state.updateChangeCaches(server.context.copyScheduler().getRecentChangesBudget());
         CopySender sender = new CopySender(

@@ -1,7 +1,5 @@
 package io.shardfence.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,10 +86,11 @@ class LostFounderTest {
         peer.start();
         simulation.getScheduler().runFor(60_000);
 
-        assertThat(peer.getRaftHost().getWaitingReplicas().stream().anyMatch(waiting -> waiting.getGroup() == SHARD)).isEqualTo(wipesFounder);
+        assertThat(peer.getRaftHost().getWaitingReplicas().stream().anyMatch(waiting -> waiting.getGroup() == SHARD))
+                .isEqualTo(wipesFounder);
         if (wipesFounder) {
-listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
-}
+            listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
+        }
         simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == SHARD + 1);
     }
 

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import java.util.List;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -9,6 +8,7 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
+import java.util.List;
 import java.util.Optional;
 
 /** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
@@ -85,7 +85,10 @@ final class TopologyDriver {
                     ? Optional.empty()
                     : Optional.of(shard.toBuilder()
                             .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
-                            .addAllFounders(shard.getReplicasList().stream().allMatch(context.liveness()::isWorking) ? List.of() : shard.getReplicasList())
+                            .addAllFounders(
+                                    shard.getReplicasList().stream().allMatch(context.liveness()::isWorking)
+                                            ? List.of()
+                                            : shard.getReplicasList())
                             .build());
         }
         if (Topologies.isChangingReplicas(shard)

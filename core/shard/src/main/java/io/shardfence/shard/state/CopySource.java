@@ -59,15 +59,17 @@ public final class CopySource {
 
     /**
      * Returns whether this replica has applied every change that a recipient at {@code cursor} may hold. If not, either the replica
-     * is stale, or the donor has lost entries and counts other changes under the same numbers.
+     * is stale, or the donor has lost entries and counts other changes under the same numbers. A cursor of data directory 5 names no change, and so proves nothing.
      */
     public boolean canResumeAt(CopyCursor cursor) {
         ShardEntryId lastChange = cursor.getLastChange();
         boolean isEmpty = !cursor.hasScanCursor() && !cursor.getAwaitsConfirmation() && !cursor.getScanComplete();
         return !isBehind(cursor)
                 && (isEmpty
-                        || lastChange.equals(copy.lastChange)
-                        || (lastChange.getIndex() >= copy.firstIndex && state.history.containsEntry(lastChange)));
+                        || (cursor.hasLastChange()
+                                && (lastChange.equals(copy.lastChange)
+                                        || (lastChange.getIndex() >= copy.firstIndex
+                                                && state.history.containsEntry(lastChange)))));
     }
 
     /** A replica that has applied fewer changes than the recipient holds would send it older values. */

@@ -94,17 +94,21 @@ class ShardHistoryTest {
     }
 
     @Test
-    void copyOfAnEarlierReleaseResumesOnlyUntilItsChunksChange() {
-        donor.leadershipId = 0;
-        donor.applyDirective(COPY);
-        writeKey(donor, "copied");
-        recipient.catchUp(1, donor);
-        donor.leadershipId = 1;
-        assertThat(canResume(donor)).isTrue();
+    void copyOfAnEarlierReleaseResumesOnlyAtAnEmptyCursor() {
+        for (ScriptedShard shard : List.of(donor, restored)) {
+            shard.leadershipId = 0;
+            shard.writeRows(10, "value");
+            shard.applyDirective(COPY);
+        }
+        assertThat(canResume(restored)).isTrue();
+        sequence = 10;
+        writeKey(donor, "lost");
+        recipient.applyBatch(1, donor.buildBatch(1, getCursor(), 1));
 
-        writeKey(donor, "later");
-
-        assertThat(canResume(donor)).isFalse();
+        restored.leadershipId = 1;
+        assertThat(canResume(restored)).isFalse();
+        writeKey(restored, "later");
+        assertThat(canResume(restored)).isFalse();
     }
 
     @Test
