@@ -10,6 +10,6 @@
 
 Rejected: charging from the scan's start, as the report proposed, would slow writes to every queued copy and to those that need no help. Scanning one snapshot slows none, but pins it for the whole scan and does not survive a change of leader.
 
-**Cost.** Those writes are slowed earlier than before, but for a shorter time. The report's run now commits after 270 s, and its forecast ignores the inserts that are still to come. A new leader, or a gap of 2 s between batches, grants the doubling again. Without a job's throttle nothing changes, also under `--server-rate`.
+**Cost.** Those writes are slowed earlier than before, but for a shorter time. The report's run now commits after 270 s, and its forecast ignores the inserts that are still to come. A new leader, or a gap of 2 s between batches, granted the doubling again, and only a job's throttle counted. [ledger-1](bug-ledger-1.md) changed that.
 
 **Test.** `SlowNetworkTest.throttledReshardCommitsBesideFasterInsertsAndReportsItsBacklog`.

@@ -21,14 +21,12 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | audit-2 | `can-restart` misses a link between followers for about a second after it is cut. |
 | Volumes | A volume from a replica's rebuild can leave its restored group waiting for `recover --trust-disks`. |
 | Copies | Under `--server-rate 400kB/s`, with a server killed every 10 s, a reshard copied nothing in 150 s. Seen once. |
-| Hot rows | Beside a reshard, 128 of 1,293 slowed rewrites of 40 rows of 200 kB ended `UNKNOWN`. |
 
 ## Faults
 
 | Area | Fault |
 |---|---|
 | Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
-| Copies | Inserts can still [outrun a scan](bug-outrun-scan.md) that only `--server-rate` or the pacer limits, or whose leader keeps changing. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
 | Repair | A server that reaches some of its peers is [not repaired](bug-partition-1.md), even if one of its replicas reaches none. |
 | Repair | An idle hung disk shows only at its next write. |

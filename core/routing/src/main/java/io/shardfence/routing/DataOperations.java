@@ -33,6 +33,8 @@ final class DataOperations {
     private static final long LOCAL_PAUSE_MS = 100;
     /** A shard holds an operation on a frozen chunk for up to 1 s before it replies. */
     private static final long SHARD_QUEUE_ALLOWANCE_MS = 1_200;
+    /** The time that the refusal of a slowed write, or its commit, may need to arrive. */
+    private static final long REPLY_ALLOWANCE_MS = 400;
     /** The slowest supported link, 10 Mbit/s. */
     private static final int MIN_BYTES_PER_MS = 1_250;
 
@@ -46,6 +48,8 @@ final class DataOperations {
     private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
     private static final String OVERTAKEN_CAUSE =
             "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
+    private static final String SLOWED_CAUSE =
+            "slows the writes to this chunk, which changes faster than it is copied; raise the job's throttle or --server-rate";
     private static final DataResult SHED_RESULT =
             DataResult.createFailure(Status.OVERLOADED, "the key's server cannot keep up");
 
@@ -117,7 +121,8 @@ final class DataOperations {
 
     void onReply(int peer, DataReply reply) {
         // A time alone does not show that the server is working on this client's operations.
-        if (reply.getResultsCount() + reply.getUnconfirmedWritesCount() + reply.getLedShardsCount() > 0) {
+        if (reply.getResultsCount() + reply.getUnconfirmedWritesCount() + reply.getLedShardsCount() > 0
+                || reply.getHasSlowedWrites()) {
             health.recordReply(peer);
         }
         confirmations.onReply(peer, reply);
@@ -319,6 +324,10 @@ final class DataOperations {
                 .setEpoch(operation.epoch)
                 .setMaxValueBytes(operation.maxValueBytes)
                 .setChainStart(SetChains.getChainStart(operation));
+        long maxWaitMs = getMaxWaitMs(operation, nowMs);
+        if (operation.isWrite() && maxWaitMs < SHARD_QUEUE_ALLOWANCE_MS) {
+            attempt.setMaxWaitMs((int) Math.max(1, maxWaitMs));
+        }
         addAttempt(node, operation, attempt);
     }
 
@@ -333,6 +342,13 @@ final class DataOperations {
             attempt.setAbandonmentTime(caller.abandonmentTimes.get(node));
         }
         batcher.addOperation(node, attempt.build());
+    }
+
+    /** Returns how long a shard may still slow {@code operation}. An attempt in flight at the deadline would make it UNKNOWN. */
+    private static long getMaxWaitMs(PendingOperation operation, long nowMs) {
+        return operation.deadlineMs
+                - nowMs
+                - Math.min(REPLY_ALLOWANCE_MS, (operation.deadlineMs - operation.arrivalMs) / 2);
     }
 
     private void onResult(int peer, PendingOperation operation, Result result, long nowMs) {
@@ -376,14 +392,7 @@ final class DataOperations {
                 retryOperation(operation, "has a newer map version", 0, nowMs);
             }
             case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);
-            case RESULT_CODE_UNAVAILABLE -> {
-                routes.onChunkFrozen(operation.position);
-                retryOperation(
-                        operation,
-                        "has the chunk frozen, or its leader is not ready to serve",
-                        MIN_SWEEP_INTERVAL_MS,
-                        nowMs);
-            }
+            case RESULT_CODE_UNAVAILABLE -> onUnavailable(operation, result, nowMs);
             case RESULT_CODE_UNCONFIRMED -> {
                 operation.hasShardConflict = true;
                 if (operation.isAbandoned()) {
@@ -416,6 +425,21 @@ final class DataOperations {
                 operation.ambiguousAttemptCount++;
                 failUnlessSuperseded(operation, FORGOTTEN_CAUSE, nowMs);
             }
+        }
+    }
+
+    private void onUnavailable(PendingOperation operation, Result result, long nowMs) {
+        if (!result.getSlowedByCopy()) {
+            routes.onChunkFrozen(operation.position);
+            retryOperation(
+                    operation,
+                    "has the chunk frozen, or its leader is not ready to serve",
+                    MIN_SWEEP_INTERVAL_MS,
+                    nowMs);
+        } else if (getMaxWaitMs(operation, nowMs) > 0 || operation.mayBeApplied()) {
+            retryOperation(operation, SLOWED_CAUSE, MIN_SWEEP_INTERVAL_MS, nowMs);
+        } else {
+            failOperation(operation, Status.UNAVAILABLE, SLOWED_CAUSE);
         }
     }
 

@@ -95,6 +95,10 @@ final class ClientReplies {
         getBatch(peer);
     }
 
+    void announceSlowedWrites(int peer) {
+        getBatch(peer).reply.setHasSlowedWrites(true);
+    }
+
     void announceLeadership(int peer, int shard) {
         getBatch(peer).reply.addLedShards(shard);
     }

@@ -44,6 +44,9 @@ final class CopySender {
     /** Higher, so that the stall is reported before a handover restarts both counts. */
     private static final int MAX_FAILED_FETCH_COUNT = MAX_FAILED_BATCH_COUNT + 2;
 
+    /** Writes stay slowed this long without a working recipient. Otherwise each change of leader would admit all that wait. */
+    private static final long RECIPIENT_GRACE_MS = 500;
+
     private static final int MIN_BATCH_BYTES = 4 << 10;
     private static final int MIN_TABLE_BYTES = 1 << 20;
     private static final int BATCHES_PER_DISK = 512;
@@ -89,6 +92,10 @@ final class CopySender {
     private long prepareSentMoveId;
     private long retryTimeMs = Long.MIN_VALUE;
     private long tailTimeMs = Long.MIN_VALUE;
+    private long recipientGraceEndMs = Long.MIN_VALUE;
+    private boolean awaitsTakeoverCursor;
+    /** The recipient's cursor has changed since requests were last discarded. */
+    private boolean hasAdvanced;
 
     /** What the sender does next. It follows from the replicated copy, the cursor and the unanswered requests. */
     private enum State {
@@ -125,7 +132,7 @@ final class CopySender {
                 new CopySource(state, copy, RaftHost.getGroupPrefix(getRecipient()), getMinTableCopyBytes(server));
         this.onReportChange = onReportChange;
         requests = new CopyRequests(server);
-        scanCredit = new ScanCredit(copy);
+        scanCredit = new ScanCredit(copy, server.getNowMs());
         silentLeader = new SilentLeader(server.directory());
         writeCredit = new WriteCredit((long) MAX_BACKLOG_PAGES * server.rules().getMaxPageBytes());
         // A table file costs too much to be built on a guess.
@@ -136,6 +143,15 @@ final class CopySender {
     private static long getMinTableCopyBytes(ServerContext server) {
         long minBytes = server.rules().getMinTableCopyBytes();
         return server.pacer().hasRateLimit() ? Math.min(minBytes, Limits.MIN_RATE_LIMITED_TABLE_COPY_BYTES) : minBytes;
+    }
+
+    /** Continues a copy that an earlier leader began, without granting its writes a new credit. */
+    void takeOverCopy() {
+        if (isActive() && copy.getChangeByteCount() > writeCredit.getInitialBytes()) {
+            probeNeeded = true;
+            awaitsTakeoverCursor = true;
+            recipientGraceEndMs = server.getNowMs() + RECIPIENT_GRACE_MS;
+        }
     }
 
     long getCopyId() {
@@ -175,6 +191,9 @@ final class CopySender {
 
     /** Returns by how much a write of {@code byteCount} bytes to {@code key} may increase the backlog. */
     int getWriteCost(ByteString key, int byteCount) {
+        if (isScanOutrun()) {
+            return byteCount + ScanCredit.ROW_OVERHEAD_BYTES;
+        }
         RecentChanges recentChanges = copy.getRecentChanges();
         return recentChanges == null || !acceptedCursor.getScanComplete()
                 ? 0
@@ -186,22 +205,28 @@ final class CopySender {
         RecentChanges recentChanges = copy.getRecentChanges();
         int addedBytes = recentChanges == null ? 0 : byteCount - recentChanges.takeSupersededBytes();
         if (addedBytes > paidBytes && acceptedCursor.getScanComplete()) {
-            chargeWrite(addedBytes - paidBytes);
+            writeCredit.chargeAppliedWrite(addedBytes - paidBytes);
+            checkOverdraft();
         }
     }
 
     /** Returns the cost of an admitted write that has changed no row. */
     void refundWrite(int costBytes) {
-        writeCredit.refundWrite(costBytes);
+        getCredit().refundWrite(costBytes);
     }
 
     /** Returns false if a write of {@code key} must wait for the copy to catch up. It never waits for a faulty recipient. */
     boolean admitWrite(ByteString key, int byteCount) {
         int costBytes = getWriteCost(key, byteCount);
-        if ((costBytes > 0 || writeCredit.delaysRewrites() || isScanOutrun()) && isDelayingWrites()) {
+        if (awaitsTakeoverCursor) {
+            return server.getNowMs() >= recipientGraceEndMs;
+        }
+        WriteCredit credit = getCredit();
+        if (!credit.admitsWrite(costBytes) && isDelayingWrites()) {
             return false;
         }
-        chargeWrite(costBytes);
+        credit.chargeWrite(costBytes);
+        checkOverdraft();
         return true;
     }
 
@@ -283,8 +308,7 @@ final class CopySender {
         discardInFlight();
     }
 
-    private void chargeWrite(int costBytes) {
-        writeCredit.chargeWrite(costBytes);
+    private void checkOverdraft() {
         if (writeCredit.isOverdrawn()) {
             caughtUpMoveId = 0;
         }
@@ -363,16 +387,24 @@ final class CopySender {
     private boolean isScanOutrun() {
         return isActive()
                 && !acceptedCursor.getScanComplete()
-                && copy.getDirective().getBytesPerSecond() > 0
-                && scanCredit.isExhausted(server.getNowMs());
+                && scanCredit.hasDoubled()
+                && (!scanCredit.isIdle(server.getNowMs()) || !isThrottleOpen());
+    }
+
+    private WriteCredit getCredit() {
+        return isScanOutrun() ? scanCredit.releaseCredit(server.getNowMs()) : writeCredit;
     }
 
     private boolean isDelayingWrites() {
-        return (writeCredit.isExhausted() || isScanOutrun())
-                && recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
-                && !probeNeeded
-                && server.getNowMs() >= retryTimeMs
+        return getCredit().isExhausted()
+                && (isRecipientWorking() || server.getNowMs() < recipientGraceEndMs)
                 && server.copyScheduler().hasCoordinatorContact();
+    }
+
+    private boolean isRecipientWorking() {
+        return recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
+                && !probeNeeded
+                && server.getNowMs() >= retryTimeMs;
     }
 
     /** Returns whether users wait for this copy, so that pacing it for their sake would only harm them. */
@@ -549,10 +581,33 @@ final class CopySender {
                 scannedByteCount = source.estimateScannedBytes(cursor);
             }
             setAcceptedCursor(cursor);
+            if (awaitsTakeoverCursor) {
+                restoreCredit();
+            }
             if (source.isComplete(cursor)) {
                 markCaughtUp();
             }
         }
+    }
+
+    /**
+     * Derives the earlier leader's balance from the backlog. Its last write overdrew the credit by an unknown part of a row, so a
+     * random part keeps the mean rate of writes right even if a term sends only one row.
+     */
+    private void restoreCredit() {
+        awaitsTakeoverCursor = false;
+        long debtBytes = server.env().random().nextLong(1 + copy.getMeanChangeBytes());
+        if (!cursor.getScanComplete()) {
+            scanCredit.releaseCredit(server.getNowMs()).setBalance(-debtBytes);
+            return;
+        }
+        long unusedBytes = writeCredit.getInitialBytes() - source.estimateChangeBytes(cursor);
+        if (source.hasCachedChanges(cursor) && unusedBytes >= -writeCredit.getInitialBytes()) {
+            markCaughtUp();
+        }
+        // A pass that skips most of its keys earns too little to begin without credit.
+        boolean keepsCredit = source.hasCachedChanges(cursor) || source.isPassSparse(cursor);
+        writeCredit.setBalance(keepsCredit ? Math.max(unusedBytes, -debtBytes) : -debtBytes);
     }
 
     /** The entry that {@code recipientCursor} names was committed, so a replica that lacks it after a confirmed read has lost it. */
@@ -579,6 +634,7 @@ final class CopySender {
             onReportChange.run();
         }
         if (!accepted.equals(acceptedCursor)) {
+            hasAdvanced = true;
             failedBatchCount = 0;
             failedFetchCount = 0;
         }
@@ -634,6 +690,10 @@ final class CopySender {
     }
 
     private void discardInFlight() {
+        if (hasAdvanced) {
+            hasAdvanced = false;
+            recipientGraceEndMs = server.getNowMs() + RECIPIENT_GRACE_MS;
+        }
         source.cancelBuild();
         if (buildRelease != null) {
             buildRelease.run();

@@ -17,7 +17,7 @@ final class CopySenders {
     private final ExportDelegator delegator;
     private final Runnable onReportChange;
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
-    private boolean hasDelayedWrites;
+    private boolean isNewLeader = true;
 
     CopySenders(
             ServerContext server,
@@ -67,15 +67,7 @@ final class CopySenders {
             return true;
         }
         server.env().tracer().hitProbe(ShardProbe.HOT_WRITE_DELAYED);
-        hasDelayedWrites = true;
         return false;
-    }
-
-    /** Returns whether a write was delayed since the last call. */
-    boolean takeDelayedWrites() {
-        boolean delayed = hasDelayedWrites;
-        hasDelayedWrites = false;
-        return delayed;
     }
 
     /** Matches the senders to the applied state. */
@@ -87,9 +79,10 @@ final class CopySenders {
         }
         for (Copy copy : state.getCopies().getAll()) {
             if (needsSender(copy) && !senders.containsKey(copy.getId())) {
-                senders.put(copy.getId(), new CopySender(server, state, replica, copy, delegator, onReportChange));
+                senders.put(copy.getId(), createSender(copy));
             }
         }
+        isNewLeader = false;
         advanceAll();
     }
 
@@ -104,6 +97,15 @@ final class CopySenders {
     void closeAll() {
         senders.values().forEach(CopySender::close);
         senders.clear();
+        isNewLeader = true;
+    }
+
+    private CopySender createSender(Copy copy) {
+        CopySender sender = new CopySender(server, state, replica, copy, delegator, onReportChange);
+        if (isNewLeader) {
+            sender.takeOverCopy();
+        }
+        return sender;
     }
 
     private @Nullable CopySender findByRow(RowAddress row) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves one shard's reads and writes, in one log entry and one read confirmation per turn. */
 final class OperationHandler {
     private static final long MAX_WAIT_MS = 1_000;
+    /** Well below the silence after which a client abandons an attempt, whose outcome it then cannot know. */
+    private static final long SLOWED_NOTICE_INTERVAL_MS = 40;
+
     private static final int MAX_WAITING_COUNT = 8_192;
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int WRITE_OVERHEAD_BYTES = 48;
@@ -38,6 +41,10 @@ final class OperationHandler {
     private final DeferredTask flush;
     private final StoreReads storeReads = new StoreReads();
     private ArrayDeque<PendingOperation> waiting = new ArrayDeque<>();
+    /** The writes that wait for the copy of their chunk. */
+    private ArrayDeque<PendingOperation> slowedWrites = new ArrayDeque<>();
+
+    private long slowedNoticeTimeMs = Long.MIN_VALUE;
     private List<PendingOperation> reads = new ArrayList<>();
     private List<PendingOperation> scheduledReads = new ArrayList<>();
     private List<PendingOperation> writes = new ArrayList<>();
@@ -86,9 +93,18 @@ final class OperationHandler {
     /** Dispatches the waiting operations again, after a change of ownership, of a freeze or of leadership. */
     void retryWaiting() {
         updateGuardTimes();
+        retrySlowedWrites();
         if (!waiting.isEmpty()) {
             ArrayDeque<PendingOperation> retried = waiting;
             waiting = new ArrayDeque<>();
+            retried.forEach(this::dispatchOperation);
+        }
+    }
+
+    void retrySlowedWrites() {
+        if (!slowedWrites.isEmpty()) {
+            ArrayDeque<PendingOperation> retried = slowedWrites;
+            slowedWrites = new ArrayDeque<>();
             retried.forEach(this::dispatchOperation);
         }
     }
@@ -113,6 +129,10 @@ final class OperationHandler {
         while (!waiting.isEmpty() && nowMs - waiting.element().arrivalMs() >= MAX_WAIT_MS) {
             sendResult(waiting.remove(), ResultCode.RESULT_CODE_UNAVAILABLE);
         }
+        if (!slowedWrites.isEmpty() && nowMs >= slowedNoticeTimeMs) {
+            slowedNoticeTimeMs = nowMs + SLOWED_NOTICE_INTERVAL_MS;
+            expireSlowedWrites(nowMs);
+        }
     }
 
     void close() {
@@ -122,6 +142,23 @@ final class OperationHandler {
 
     void abortStoreReads() {
         storeReads.abortAll();
+    }
+
+    private void expireSlowedWrites(long nowMs) {
+        for (int count = slowedWrites.size(); count > 0; count--) {
+            PendingOperation pending = slowedWrites.remove();
+            int requestedWaitMs = pending.operation().getMaxWaitMs();
+            if (nowMs - pending.arrivalMs()
+                    >= (requestedWaitMs > 0 ? Math.min(requestedWaitMs, MAX_WAIT_MS) : MAX_WAIT_MS)) {
+                server.replies()
+                        .sendResult(
+                                pending,
+                                createResult(ResultCode.RESULT_CODE_UNAVAILABLE).setSlowedByCopy(true));
+            } else {
+                slowedWrites.add(pending);
+                server.replies().announceSlowedWrites(pending.peer());
+            }
+        }
     }
 
     private boolean isOverloaded(Operation write) {
@@ -151,10 +188,12 @@ final class OperationHandler {
         if (pending.isRead()) {
             flush.request();
             reads.add(pending);
-        } else if (pauseCount == 0 && senders.admitWrite(row, pending.getByteCount())) {
+        } else if (pauseCount > 0) {
+            enqueueOperation(pending);
+        } else if (senders.admitWrite(row, pending.getByteCount())) {
             guardWrite(pending.withCreditBytes(senders.getWriteCost(row, pending.getByteCount())));
         } else {
-            enqueueOperation(pending);
+            enqueueOperation(pending, slowedWrites);
         }
     }
 
@@ -214,8 +253,12 @@ final class OperationHandler {
     }
 
     private void enqueueOperation(PendingOperation pending) {
-        if (waiting.size() < MAX_WAITING_COUNT) {
-            waiting.add(pending);
+        enqueueOperation(pending, waiting);
+    }
+
+    private void enqueueOperation(PendingOperation pending, ArrayDeque<PendingOperation> queue) {
+        if (queue.size() < MAX_WAITING_COUNT) {
+            queue.add(pending);
         } else {
             sendResult(pending, ResultCode.RESULT_CODE_OVERLOADED);
         }

@@ -251,7 +251,7 @@ final class ShardReplica implements StateMachine {
         CopySender sender = senders.find(reply.getCopyId());
         if (sender != null) {
             sender.onReply(reply);
-            retryDelayedWrites();
+            operations.retrySlowedWrites();
         }
     }
 
@@ -324,7 +324,7 @@ final class ShardReplica implements StateMachine {
         if (replica.isLeader()) {
             delegator.onTick();
             senders.advanceAll();
-            retryDelayedWrites();
+            operations.retrySlowedWrites();
             reporter.onTick(nowMs);
             scrubDriver.onTick(nowMs);
             measurer.startIfIdle();
@@ -382,12 +382,6 @@ final class ShardReplica implements StateMachine {
         cuts.closeCuts();
         scrubReader.cancelStep();
         measurer.cancelMeasurement();
-    }
-
-    private void retryDelayedWrites() {
-        if (senders.takeDelayedWrites()) {
-            operations.retryWaiting();
-        }
     }
 
     private void requestReport() {

@@ -15,6 +15,8 @@ final class WriteCredit {
 
     private final long initialBytes;
     private long balanceBytes;
+    /** The cost of the writes that exceeded the balance. Only half of each credit repays it, so that smaller writes go on. */
+    private long debtBytes;
 
     WriteCredit(long initialBytes) {
         this.initialBytes = initialBytes;
@@ -22,26 +24,46 @@ final class WriteCredit {
     }
 
     boolean isExhausted() {
-        return balanceBytes <= 0;
+        return balanceBytes <= 0 || debtBytes > 0;
     }
 
-    /** Returns whether even the rewrite of a key in the backlog must wait, since the key may be sent before it is applied. */
-    boolean delaysRewrites() {
-        return balanceBytes < -initialBytes / 2;
+    /** One write at a time may exceed the balance. Even a free rewrite can add to the backlog, if its key is sent before it is applied. */
+    boolean admitsWrite(int costBytes) {
+        return costBytes == 0 ? balanceBytes >= -initialBytes / 2 : costBytes <= balanceBytes || !isExhausted();
     }
 
     /** Returns whether writes that could not be delayed have made the backlog too large for a freeze. */
     boolean isOverdrawn() {
-        return balanceBytes < -initialBytes - Limits.MAX_VALUE_BYTES;
+        return balanceBytes - debtBytes < -initialBytes - Limits.MAX_VALUE_BYTES;
     }
 
     void chargeWrite(int byteCount) {
+        if (byteCount <= balanceBytes) {
+            balanceBytes -= byteCount;
+        } else {
+            debtBytes += byteCount;
+        }
+    }
+
+    void chargeAppliedWrite(int byteCount) {
         balanceBytes -= byteCount;
+    }
+
+    long getInitialBytes() {
+        return initialBytes;
+    }
+
+    /** A negative {@code byteCount} is a debt. */
+    void setBalance(long byteCount) {
+        balanceBytes = Math.max(0, byteCount);
+        debtBytes = Math.max(0, -byteCount);
     }
 
     /** A reset may have returned the charge already, so a refund raises the balance at most to its initial value. */
     void refundWrite(int byteCount) {
-        balanceBytes += Math.max(0, Math.min(byteCount, initialBytes - balanceBytes));
+        long cancelledBytes = Math.min(debtBytes, byteCount);
+        debtBytes -= cancelledBytes;
+        balanceBytes += Math.max(0, Math.min(byteCount - cancelledBytes, initialBytes - balanceBytes));
     }
 
     /**
@@ -60,10 +82,17 @@ final class WriteCredit {
         for (ByteString deleteRecord : batch.getDeleteRecordsList()) {
             byteCount += deleteRecord.size();
         }
-        balanceBytes += (long) (WRITE_FRACTION * byteCount);
+        addCredit((long) (WRITE_FRACTION * byteCount));
+    }
+
+    void addCredit(long earnedBytes) {
+        long repaidBytes = Math.min(debtBytes, (earnedBytes + 1) / 2);
+        debtBytes -= repaidBytes;
+        balanceBytes += earnedBytes - repaidBytes;
     }
 
     void resetBalance() {
+        debtBytes = 0;
         balanceBytes = initialBytes;
     }
 }

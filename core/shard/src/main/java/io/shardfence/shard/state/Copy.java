@@ -23,6 +23,7 @@ public final class Copy {
 
     CopyState state;
     long changeCount;
+    long changeByteCount;
     /** Donor: the index of the entry that began the copy. */
     long firstIndex;
     /** Donor: the last entry that began the copy or changed its chunks. */
@@ -36,8 +37,6 @@ public final class Copy {
     long batchCount;
     /** When this replica applied or restored the freeze. It is local, and decides nothing. */
     long freezeTimeMs;
-    /** Local, and only for estimates. */
-    int lastChangeBytes;
     /** Local, and only for estimates and pacing: by how much writes have made the chunks grow. */
     long growthBytes;
     /** Local: present while the donor sends the copy's changes, on followers too. */
@@ -50,6 +49,7 @@ public final class Copy {
         ranges = directive.getRangesList();
         state = stored.getState();
         changeCount = stored.getChangeCount();
+        changeByteCount = stored.getChangeByteCount();
         firstIndex = stored.getFirstIndex();
         lastChange = stored.getLastChange();
         deleteVersions = new TreeSet<>(stored.getDeleteVersionsList());
@@ -91,6 +91,14 @@ public final class Copy {
     /** Returns the donor's count of changes to the copy's chunks. It is the freeze position while they are frozen. */
     public long getChangeCount() {
         return changeCount;
+    }
+
+    public long getChangeByteCount() {
+        return changeByteCount;
+    }
+
+    public long getMeanChangeBytes() {
+        return changeByteCount / Math.max(1, changeCount);
     }
 
     public long getFrozenDurationMs(long nowMs) {
@@ -156,6 +164,7 @@ public final class Copy {
                 .setDirective(directive.toBuilder().clearRanges().addAllRanges(ranges))
                 .setState(state)
                 .setChangeCount(changeCount)
+                .setChangeByteCount(changeByteCount)
                 .setFirstIndex(firstIndex)
                 .setLastChange(lastChange)
                 .addAllDeleteVersions(deleteVersions)

@@ -19,6 +19,7 @@ import io.shardfence.shard.state.RecentChanges.Change;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,20 @@ public final class CopySource {
         return byteCount;
     }
 
+    /** Returns whether all that a recipient at {@code cursor} lacks is listed in memory. */
+    public boolean hasCachedChanges(CopyCursor cursor) {
+        return copy.recentChanges != null
+                && cursor.getScanComplete()
+                && cursor.getDeleteCursor().isEmpty()
+                && !cursor.hasScanCursor()
+                && cursor.getChangeCount() >= copy.recentChanges.getFirstIndex();
+    }
+
+    /** Returns whether the recipient at {@code cursor} already has most of the changes that a pass would read. */
+    public boolean isPassSparse(CopyCursor cursor) {
+        return 2 * cursor.getChangeCount() > copy.changeCount;
+    }
+
     /** Estimates the bytes of the changes that follow {@code cursor}. */
     public long estimateChangeBytes(CopyCursor cursor) {
         if (!cursor.getDeleteCursor().isEmpty()) {
@@ -104,7 +119,7 @@ public final class CopySource {
             return recent.getByteCount();
         }
         long changeCount = Math.max(0, copy.changeCount - cursor.getChangeCount());
-        return Math.min(copy.byteCount + Math.max(0, copy.growthBytes), changeCount * copy.lastChangeBytes);
+        return Math.min(copy.byteCount + Math.max(0, copy.growthBytes), changeCount * copy.getMeanChangeBytes());
     }
 
     /**
@@ -122,7 +137,6 @@ public final class CopySource {
                                     .setChecksum(BatchChecksum.computeChecksum(batch))
                                     .build());
         };
-        RecentChanges recent = copy.recentChanges;
         if (from.getAwaitsConfirmation()) {
             onBuilt.accept(
                     CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
@@ -130,8 +144,8 @@ public final class CopySource {
             scanRows(from, maxBytes, onBuilt);
         } else if (!from.getDeleteCursor().isEmpty()) {
             scanDeleteRecords(from, maxBytes, onBuilt);
-        } else if (recent != null && !from.hasScanCursor() && from.getChangeCount() >= recent.getFirstIndex()) {
-            readRecentChanges(from, recent, maxBytes, onBuilt);
+        } else if (hasCachedChanges(from)) {
+            readRecentChanges(from, Objects.requireNonNull(copy.recentChanges), maxBytes, onBuilt);
         } else {
             scanChangedKeys(from, maxBytes, onBuilt);
         }

@@ -87,6 +87,10 @@ public final class ShardState {
             Copy copy = new Copy(shard, storedCopy);
             copy.state = rules.restoreCopyState(copy.state);
             copy.freezeTimeMs = env.scheduler().getNowMs();
+            copy.growthBytes = copy.ranges.stream()
+                            .mapToLong(range -> samples.sumBytes(range.getStart(), range.getEnd()))
+                            .sum()
+                    - copy.byteCount;
             copies.add(copy);
         }
         StoreKeys.scanTable(store, StoreKeys.FAILED_INGESTION, (key, value) -> {

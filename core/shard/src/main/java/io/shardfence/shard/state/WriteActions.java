@@ -66,8 +66,9 @@ public final class WriteActions {
         state.addByteCount(growthBytes);
         if (copy != null) {
             copy.growthBytes += growthBytes;
-            copy.lastChangeBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
-            state.changedKeys.recordChange(copy, row, copy.changeCount++, copy.lastChangeBytes);
+            int rowBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
+            state.changedKeys.recordChange(copy, row, copy.changeCount++, rowBytes);
+            copy.changeByteCount += rowBytes;
             copy.lastChange = state.history.recordEntry();
             state.markCheckpointChanged();
         }
