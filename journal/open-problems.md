@@ -20,7 +20,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | nights-4 | A restore that may not write to the repository [cannot pin its backup](bug-nights-4.md), and warns. Two clusters with one id that restore one backup at once share a pin. |
 | audit-2 | `can-restart` misses a link between followers for about a second after it is cut. |
 | Volumes | A volume from a replica's rebuild can leave its restored group waiting for `recover --trust-disks`. |
-| Copies | Under `--server-rate 400kB/s`, with a server killed every 10 s, a reshard copied nothing in 150 s. Seen once. |
 
 ## Faults
 

@@ -46,6 +46,8 @@ final class CopySender {
 
     /** Writes stay slowed this long without a working recipient. Otherwise each change of leader would admit all that wait. */
     private static final long RECIPIENT_GRACE_MS = 500;
+    /** A file that is discarded sooner is no sign that files are too large. */
+    private static final long MIN_INTERRUPTED_TRANSFER_MS = 1_000;
 
     private static final int MIN_BATCH_BYTES = 4 << 10;
     private static final int MIN_TABLE_BYTES = 1 << 20;
@@ -64,6 +66,7 @@ final class CopySender {
     private final WriteCredit writeCredit;
     private final ScanCredit scanCredit;
     private final SilentLeader silentLeader;
+    private final TableSizeLimit tableSizeLimit;
     /** Where the recipient will be after the requests in flight. The first guess is the beginning. */
     private CopyCursor cursor = CopyCursor.getDefaultInstance();
 
@@ -121,8 +124,10 @@ final class CopySender {
             Replica replica,
             Copy copy,
             ExportDelegator delegator,
+            TableSizeLimit tableSizeLimit,
             Runnable onReportChange) {
         this.delegator = delegator;
+        this.tableSizeLimit = tableSizeLimit;
         this.server = server;
         this.throttle = new TokenBucket(server.env().scheduler(), MAX_THROTTLE_CREDIT_US);
         this.state = state;
@@ -147,6 +152,9 @@ final class CopySender {
 
     /** Continues a copy that an earlier leader began, without granting its writes a new credit. */
     void takeOverCopy() {
+        if (isActive()) {
+            tableSizeLimit.onInterruption();
+        }
         if (isActive() && copy.getChangeByteCount() > writeCredit.getInitialBytes()) {
             probeNeeded = true;
             awaitsTakeoverCursor = true;
@@ -278,6 +286,9 @@ final class CopySender {
         }
         List<Sent> answered = requests.takeThrough(reply);
         Sent sent = answered.get(answered.size() - 1);
+        if (!reply.getAccepted() && isLongTransfer(sent)) {
+            tableSizeLimit.onInterruption();
+        }
         if (!reply.hasCursor()) {
             abandonLeader(sent.node(), reply.getLeaderNode());
             if (silentLeader.isCutOff(reply.getLeaderNode(), server.getNowMs())) {
@@ -384,6 +395,11 @@ final class CopySender {
         return requests.anyMatch(sent -> CopyRequests.isTableScan(sent.request()));
     }
 
+    private boolean isLongTransfer(Sent sent) {
+        return sent.request().getBatch().hasTable()
+                && server.getNowMs() - sent.sendTimeMs() >= MIN_INTERRUPTED_TRANSFER_MS;
+    }
+
     private boolean isScanOutrun() {
         return isActive()
                 && !acceptedCursor.getScanComplete()
@@ -432,7 +448,8 @@ final class CopySender {
 
     private boolean hasBatchDue() {
         return switch (getState()) {
-            case SCANNING_ROWS, SCANNING_TABLES -> isThrottleOpen();
+            case SCANNING_ROWS -> isThrottleOpen();
+            case SCANNING_TABLES -> isThrottleOpen() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
             case CATCHING_UP -> hasChangesDue() && isThrottleOpen();
             default -> false;
         };
@@ -497,13 +514,29 @@ final class CopySender {
                 // A new leader's first batch is a guess, which must not evict the changes that the recipient lacks.
                 source.recordSent(acceptedCursor.getScanComplete() ? cursor : acceptedCursor);
                 boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
-                sendRequest(CopyRequest.newBuilder().setBatch(batch).setExporterNode(exporterNode), complete, release);
+                sendRequest(
+                        CopyRequest.newBuilder()
+                                .setBatch(allowBurstIfNeeded(batch))
+                                .setExporterNode(exporterNode),
+                        complete,
+                        release);
             }
             advanceCopy();
         };
     }
 
-    /** A throttled copy sends at most half a second's worth at once. */
+    /** A row cannot be divided, so under a low server rate its file could outlast every term. */
+    private CopyBatch allowBurstIfNeeded(CopyBatch batch) {
+        return tableSizeLimit.isInterrupted()
+                        && requests.isEmpty()
+                        && batch.getTable().getByteCount() > server.pacer().getRateLimit()
+                ? batch.toBuilder()
+                        .setTable(batch.getTable().toBuilder().setPacedByteCount(1))
+                        .build()
+                : batch;
+    }
+
+    /** A batch takes at most half a second at the job's throttle, and all files in progress a second at the server rate. */
     private int getMaxBatchBytes(boolean needsTable) {
         int maxBytes = needsTable
                 ? limitToDiskShare(MIN_TABLE_BYTES, server.rules().getMaxTableBytes())
@@ -515,7 +548,14 @@ final class CopySender {
         if (bytesPerSecond > 0) {
             maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, bytesPerSecond / 2));
         }
-        return needsTable ? maxBytes : Math.min(maxBytes, server.copyScheduler().getMaxBatchBytes());
+        long rateShareBytes =
+                server.pacer().getRateLimit() / server.tableFiles().getMaxExportCount();
+        maxBytes = (int) Math.min(maxBytes, Math.max(MIN_BATCH_BYTES, rateShareBytes));
+        return Math.min(
+                maxBytes,
+                needsTable
+                        ? tableSizeLimit.getMaxBytes()
+                        : server.copyScheduler().getMaxBatchBytes());
     }
 
     /** The batches in progress must fit into the reserve of a full disk. */
@@ -550,6 +590,9 @@ final class CopySender {
         } else {
             scannedByteCount += sent.getRowByteCount();
             scanCredit.onBatchAccepted(sent.getRowByteCount(), server.getNowMs());
+        }
+        if (batch.hasTable()) {
+            tableSizeLimit.onTableAccepted();
         }
         if (sent.request().hasBatch()) {
             setAcceptedCursor(batch.getTo());
@@ -693,6 +736,9 @@ final class CopySender {
         if (hasAdvanced) {
             hasAdvanced = false;
             recipientGraceEndMs = server.getNowMs() + RECIPIENT_GRACE_MS;
+        }
+        if (requests.anyMatch(this::isLongTransfer)) {
+            tableSizeLimit.onInterruption();
         }
         source.cancelBuild();
         if (buildRelease != null) {

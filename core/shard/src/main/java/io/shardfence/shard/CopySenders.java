@@ -7,6 +7,8 @@ import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's senders: one for each outgoing copy. */
@@ -17,6 +19,7 @@ final class CopySenders {
     private final ExportDelegator delegator;
     private final Runnable onReportChange;
     private final Long2ObjectLinkedOpenHashMap<CopySender> senders = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Integer, TableSizeLimit> tableSizeLimits = new TreeMap<>();
     private boolean isNewLeader = true;
 
     CopySenders(
@@ -101,7 +104,9 @@ final class CopySenders {
     }
 
     private CopySender createSender(Copy copy) {
-        CopySender sender = new CopySender(server, state, replica, copy, delegator, onReportChange);
+        TableSizeLimit sizeLimit =
+                tableSizeLimits.computeIfAbsent(copy.getDirective().getRecipient(), unused -> new TableSizeLimit());
+        CopySender sender = new CopySender(server, state, replica, copy, delegator, sizeLimit, onReportChange);
         if (isNewLeader) {
             sender.takeOverCopy();
         }

@@ -67,8 +67,15 @@ final class StagingQueue {
         advanceTask = new DeferredTask(server.env().scheduler(), () -> advanceQueue(false));
     }
 
-    /** Returns false if the queue is full. */
+    /** Returns false if the queue is full. The requests of the donor's previous leader are refused, because their files are gone. */
     boolean addRequest(Arrival arrival) {
+        List<Queued> superseded = queue.stream()
+                .filter(queued -> queued.arrival.peer() != arrival.peer()
+                        && queued.arrival.request().getCopyId()
+                                == arrival.request().getCopyId())
+                .toList();
+        queue.removeAll(superseded);
+        superseded.forEach(queued -> listener.onRefused(queued.arrival));
         advanceTask.request();
         return queue.size() < MAX_REQUEST_COUNT && queue.add(new Queued(arrival));
     }

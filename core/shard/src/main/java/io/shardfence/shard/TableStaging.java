@@ -42,6 +42,14 @@ final class TableStaging {
     void requestFetches(List<Integer> nodes, Runnable onFetchEnd) {
         tables.fetchTable(request.toBuilder().addSources(donorNode).build(), onFetchEnd);
         int self = server.env().nodeId();
+        TableRequest.Builder followerRequest = request.toBuilder();
+        if (request.getTable().hasPacedByteCount()) {
+            // Members that each waited for their own rate would burst at different times, and never hold the same file.
+            if (getState(self) != TableState.TABLE_STATE_HELD) {
+                return;
+            }
+            followerRequest.getTableBuilder().setPacedByteCount(0);
+        }
         int previous = self;
         List<Integer> chain = new ArrayList<>(nodes);
         chain.removeIf(node -> node == self);
@@ -54,7 +62,8 @@ final class TableStaging {
             server.send(
                     node,
                     Lane.DATA,
-                    Envelope.newBuilder().setTableRequest(request.toBuilder().addAllSources(sources)));
+                    Envelope.newBuilder()
+                            .setTableRequest(followerRequest.clearSources().addAllSources(sources)));
             previous = node;
         }
     }

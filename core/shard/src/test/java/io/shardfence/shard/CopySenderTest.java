@@ -129,6 +129,7 @@ class CopySenderTest {
                 replica,
                 donor.getCopy(1),
                 new ExportDelegator(server.context, new ScriptedReplica()),
+                new TableSizeLimit(),
                 () -> {});
         server.scheduler.repeat(10, sender::advanceCopy);
         return sender;

@@ -74,20 +74,29 @@ final class Download {
         return fetch.waitReason;
     }
 
-    /** Returns whether the source has bytes that were not requested yet. */
+    /** Returns whether the source has bytes that were not requested yet. A burst first awaits its paced pieces. */
     boolean hasPieceToRequest() {
-        return getUnrequestedByteCount() > 0;
+        return getUnrequestedByteCount() > 0
+                && (isBursting() || appendedByteCount + buffer.getByteCount() < fetch.pacedByteCount);
+    }
+
+    /** Returns whether the remaining pieces need not wait for the operator's rate. */
+    boolean isBursting() {
+        return appendedByteCount >= fetch.pacedByteCount;
     }
 
     /** Returns how many bytes it requested. */
     int requestPiece() {
         PeerWindow window = downloads.getWindow(getSource());
-        int maxBytes = Math.min(window.getPieceBytes(), downloads.getMaxPieceBytes());
+        int maxBytes = Math.min(
+                window.getPieceBytes(),
+                isBursting() ? context.files().getMaxPieceBytes() : downloads.getMaxPieceBytes());
         PieceRequest request = PieceRequest.newBuilder()
                 .setTableId(id)
                 .setOffset(appendedByteCount + buffer.getByteCount())
                 .setByteCount((int) Math.min(getUnrequestedByteCount(), maxBytes))
                 .setSendTimeUs(context.getNowUs())
+                .setBurst(isBursting())
                 .build();
         buffer.addRequest(request);
         window.onRequest(request);

@@ -195,7 +195,7 @@ final class Downloads {
         TokenBucket inbound = context.pacer().inbound;
         for (Download download;
                 (download = findNextDownload()) != null
-                        && checkDue((inbound.getDelayUs(inboundTicket) + 999) / 1000); ) {
+                        && (download.isBursting() || checkDue((inbound.getDelayUs(inboundTicket) + 999) / 1000)); ) {
             int byteCount = download.requestPiece();
             inboundTicket = inbound.charge(byteCount) + byteCount;
         }
@@ -208,11 +208,14 @@ final class Downloads {
         for (Download download : downloads.values()) {
             bufferedBytes += download.getBufferedByteCount();
             boolean precedes = next == null
+                    || download.isBursting()
                     || download.getLastRequestMs() < Math.min(overdueMs, next.getLastRequestMs())
                     || (download.priority > next.priority && next.getLastRequestMs() >= overdueMs);
-            if (precedes && download.hasPieceToRequest()) {
+            if (precedes && (next == null || !next.isBursting()) && download.hasPieceToRequest()) {
                 PeerWindow window = getWindow(download.getSource());
-                next = window.hasRoom() && checkDue(window.getSpacingDelayMs(context.getNowUs())) ? download : next;
+                // The requests that fill the window may wait at the source until the burst is paid for.
+                boolean hasRoom = window.hasRoom() || (download.isBursting() && download.getBufferedByteCount() == 0);
+                next = hasRoom && checkDue(window.getSpacingDelayMs(context.getNowUs())) ? download : next;
             }
         }
         return bufferedBytes >= MAX_BUFFERED_BYTES || writingPieceCount >= MAX_WRITING_PIECE_COUNT ? null : next;

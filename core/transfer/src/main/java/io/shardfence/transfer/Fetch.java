@@ -12,6 +12,8 @@ public final class Fetch {
     volatile long receivedByteCount;
     volatile WaitReason waitReason = WaitReason.SOURCE;
 
+    final long pacedByteCount;
+
     private final TransferContext context;
     private final Downloads downloads;
     private final TableFile table;
@@ -31,7 +33,9 @@ public final class Fetch {
     Fetch(TransferContext context, Downloads downloads, TableFile table, FetchListener listener) {
         this.context = context;
         this.downloads = downloads;
-        this.table = table;
+        // The file's verification compares whole descriptions.
+        this.table = table.toBuilder().clearPacedByteCount().build();
+        pacedByteCount = table.hasPacedByteCount() ? table.getPacedByteCount() : Long.MAX_VALUE;
         this.listener = listener;
     }
 

@@ -69,6 +69,11 @@ public final class Pacer {
         outbound.setRate(rate);
     }
 
+    /** Returns the cap in bytes per second, or Long.MAX_VALUE. */
+    public long getRateLimit() {
+        return (long) inbound.getRate();
+    }
+
     public boolean hasRateLimit() {
         return Double.isFinite(inbound.getRate());
     }

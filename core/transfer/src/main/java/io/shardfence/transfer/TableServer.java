@@ -61,8 +61,12 @@ final class TableServer {
     void onPieceRequest(int peer, PieceRequest request) {
         PendingRequest pending = new PendingRequest(peer, request, context.getNowUs());
         if (pendingKeys.size() < MAX_ENTRY_COUNT && pendingKeys.add(pending.getKey())) {
-            queue.add(pending);
-            requestGrant();
+            if (request.getBurst() && readingBytes < MAX_READING_BYTES) {
+                readPiece(pending);
+            } else {
+                queue.add(pending);
+                requestGrant();
+            }
         }
     }
 
@@ -79,10 +83,14 @@ final class TableServer {
         }
     }
 
-    /** Answers with the file's status if the requested bytes are not here. */
     private void readNextPiece() {
         awaitsGrant = false;
-        PendingRequest pending = queue.remove();
+        readPiece(queue.remove());
+        requestGrant();
+    }
+
+    /** Answers with the file's status if the requested bytes are not here. */
+    private void readPiece(PendingRequest pending) {
         PieceRequest request = pending.request();
         ReadableTable file = context.files().findReadable(request.getTableId());
         if (file != null
@@ -103,7 +111,6 @@ final class TableServer {
             pendingKeys.remove(pending.getKey());
             sendStatus(pending.peer(), createStatus(request.getTableId()));
         }
-        requestGrant();
     }
 
     private void sendPiece(PendingRequest pending, @Nullable ByteString data) {

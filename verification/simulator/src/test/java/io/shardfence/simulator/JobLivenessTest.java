@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Promise 8 for a reshard from shard 0 to shard 1, under a limit, writes and a fault that all last until it commits. */
 class JobLivenessTest {
@@ -58,7 +59,29 @@ class JobLivenessTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"JOB_RATE, DONOR_RESTART", "JOB_RATE, RECIPIENT_HANDOVER"})
+    @CsvSource({"SERVER_RATE, DONOR_RESTART", "LINK_RATE, DONOR_HANDOVER", "LINK_RATE, RECIPIENT_HANDOVER"})
+    void slowScanAdvancesBetweenFaults(Limit limit, Fault fault) {
+        startCluster(SERVER_COUNT, 3);
+        insertRows(140, ROW_BYTES);
+
+        beginReshard(limit, fault);
+
+        assertCommitsWithin(120_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DONOR_HANDOVER", "RECIPIENT_HANDOVER"})
+    void rowThatTakesLongerThanATermIsCopied(Fault fault) {
+        startCluster(SERVER_COUNT, 3);
+        insertRows(3, 1_000_000);
+
+        beginReshard(Limit.SERVER_RATE, fault);
+
+        assertCommitsWithin(120_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SERVER_RATE, DONOR_HANDOVER", "JOB_RATE, DONOR_RESTART", "JOB_RATE, RECIPIENT_HANDOVER"})
     void insertsDoNotOutrunTheCopy(Limit limit, Fault fault) {
         startCluster(SERVER_COUNT, 3);
         insertRows(35, 4 * ROW_BYTES);
