@@ -13,6 +13,6 @@ over in turn. Elections are unchanged, and any of them was safe before, so no mo
 Rejected: forwarding by a follower would not carry table files, which the recipient's leader fetches from the donor. A change of the preferred leader by
 the coordinator would need a rule for when to undo it.
 
-**Cost.** While the link stays cut, a long job loses several seconds and two handovers each minute. A donor with one replica, or none that reaches that leader, still waits, and says so.
+**Cost.** While the link stays cut, a long job loses several seconds and two handovers each minute. A donor of several replicas, none of which reaches that leader, still waits, and says so. One of a single replica takes [a detour](suspicions-coordinator.md).
 
 **Test.** `PartialPartitionTest.reshardEndsWhileItsShardsLeadersCannotReachEachOther`.

@@ -12,6 +12,7 @@ Models raised these by reading the code and the manual. Another model gave the v
 | The 90 s for an unsettled server restart with each term | Each coordinator also times each server. A restart of the coordinator still resets that, which only postpones optional moves. | `CoordinatorFaultsTest.restartingServerPostponesOptionalMovesOnlyBrieflyAcrossTerms` |
 | Four optional moves that wait for a dead server in maintenance delay a repair onto their target | Their new replicas count as receiving only until they are usable. | `ReplicaRepairTest.optionalMovesThatAwaitADeadServerInMaintenanceDelayNoRepair` |
 | A replica move is cancelled on an outdated report, after its learner has replaced a voter | The shard then had to rebuild the replica that it had just removed, under the hold. A move is now paused first, and cancelled once the shard has logged the pause. | `NodeRemovalScenariosTest.stopDoesNotUndoAMoveThatHasEndedSinceItsLastReport`, and the race `unpaused-cancellation` |
+| [stalls-4](bug-stalls-4.md) remains for a donor with one replica | A third node forwards the copy's requests and files (`Detours`). A recipient that was only down looks the same, so probes also take the direct link, whose first reply ends the detour. The forwarder's own transfers pay for the bytes. | `JobLivenessTest.copyBetweenSoleReplicasAvoidsTheirCutLink` and `copyTakesNoDetourAfterARestartOfItsRecipient` |
 | Two rules that fit only separately pass a drain's check | See [misc-1](bug-misc-1.md). | |
 
 ## Not fixed
@@ -25,8 +26,7 @@ All by reading, unless a test is named.
 | A server that hears the coordinators but no other server is not repaired | True, and [fixed](bug-partition-1.md). |
 | An idle server's hung disk is not repaired | It shows at the next write, and `health` writes to every group. |
 | The page showed a healthy removal as degraded, and a rebuild with more bytes than its total | Both were fixed before. `ReplicaStatusTest.removalOfAHealthyServerIsNeverAProblem` covers the first. `NodeRemovals` derives the bytes done from the total, and `RebuildText` stops at 99%. |
-| [stalls-4](bug-stalls-4.md) remains for a donor with one replica | Then both shards have one server, and rows have no other path. Relaying them through a third server would be a new protocol. The job names the pair. |
-| [stalls-5](bug-stalls-5.md) remains if the donor's leaders keep restarting | True while a pass over the changed keys outlasts every leader's process. The fix is an index of changes by number, which costs each write a record and needs a new format. Not attempted. |
+| [stalls-5](bug-stalls-5.md) remains if the donor's leaders keep restarting | True while a pass over the changed keys outlasts every leader's process. The fix is an index of changes by number, which costs each write a record and needs a new format. A cheaper one, generations of changed keys, was built and dropped: a simulation with 3,000 changed keys and a restart every 3 s committed after 105 s without it, and 92 s with it. |
 
 ## Contradictions in the manual
 

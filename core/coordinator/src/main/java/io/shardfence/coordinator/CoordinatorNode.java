@@ -183,7 +183,7 @@ public final class CoordinatorNode implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        if (machine == null) {
+        if (machine == null || raftHost.getTransfers().getDetours().forwardMessage(env.network(), peer, message)) {
             return;
         }
         switch (message.getBodyCase()) {

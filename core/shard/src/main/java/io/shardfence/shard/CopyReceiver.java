@@ -53,7 +53,7 @@ final class CopyReceiver implements StagingQueue.Listener {
                 .setCopyId(request.getCopyId())
                 .setRequestId(request.getRequestId())
                 .setAnswersProbe(CopyRequests.isProbe(request));
-        server.send(peer, Lane.DATA, Envelope.newBuilder().setCopyReply(reply));
+        server.sendCopyMessage(peer, Lane.DATA, Envelope.newBuilder().setCopyReply(reply));
     }
 
     void handleRequest(int peer, CopyRequest request) {

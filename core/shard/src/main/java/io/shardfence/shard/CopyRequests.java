@@ -67,8 +67,12 @@ final class CopyRequests {
         Sent sent = new Sent(request, node, server.getNowMs(), complete, release);
         inFlight.add(sent);
         server.copyScheduler().onRequestSent(request.getSerializedSize(), sent.getRowByteCount());
+        if (isProbe(request) && server.transfers().getDetours().hasDetour(node)) {
+            // The recipient may only have been down. A reply on the direct link ends the detour.
+            server.send(node, Lane.DATA, Envelope.newBuilder().setCopyRequest(request));
+        }
         if (node != 0) {
-            server.send(
+            server.sendCopyMessage(
                     node,
                     isUrgent ? Lane.DATA : Lane.BULK,
                     Envelope.newBuilder().setCopyRequest(request));

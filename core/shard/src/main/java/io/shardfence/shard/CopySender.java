@@ -292,7 +292,7 @@ final class CopySender {
         if (!reply.hasCursor()) {
             abandonLeader(sent.node(), reply.getLeaderNode());
             if (silentLeader.isCutOff(reply.getLeaderNode(), server.getNowMs())) {
-                stepDown(reply.getLeaderNode());
+                avoidLink(reply.getLeaderNode());
             }
         } else if (reply.getAccepted() && !sent.isProbe()) {
             // An accepted batch implies all earlier ones.
@@ -700,13 +700,36 @@ final class CopySender {
                 && server.getNowMs() - sent.sendTimeMs() >= SilentLeader.MIN_SILENCE_MS
                 && ++failedFetchCount >= MAX_FAILED_FETCH_COUNT) {
             failedFetchCount = 0;
-            stepDown(sent.node());
+            avoidLink(sent.node());
         }
     }
 
     private void onRequestFailed(int node) {
         silentLeader.recordFailure(node, server.getNowMs());
         abandonLeader(node, 0);
+        // No follower can confirm that a sole replica still leads.
+        if (server.directory().getReplicas(getRecipient()).size() == 1
+                && silentLeader.isCutOff(node, server.getNowMs())) {
+            useNextDetour(node);
+        }
+    }
+
+    private void avoidLink(int recipientLeader) {
+        if (replica.getVoters().size() > 1) {
+            stepDown(recipientLeader);
+        } else {
+            useNextDetour(recipientLeader);
+        }
+    }
+
+    private void useNextDetour(int recipientLeader) {
+        silentLeader.clearFailures();
+        server.transfers()
+                .getDetours()
+                .selectNextForwarder(
+                        recipientLeader,
+                        server.directory().listForwarders(server.env().nodeId(), recipientLeader),
+                        server.getNowMs());
     }
 
     private void stepDown(int recipientLeader) {

@@ -33,4 +33,9 @@ record ServerContext(
     void send(int peer, Lane lane, Envelope.Builder message) {
         env.network().send(peer, lane, message.build());
     }
+
+    /** Sends a CopyRequest or a CopyReply, which may need a detour. */
+    void sendCopyMessage(int peer, Lane lane, Envelope.Builder message) {
+        transfers.getDetours().sendMessage(env.network(), peer, lane, message);
+    }
 }

@@ -42,6 +42,7 @@ import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import io.shardfence.shard.state.ShardRules;
+import io.shardfence.transfer.Detours;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -178,14 +179,17 @@ public final class ServerNode implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
+        if (server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
+            return;
+        }
         switch (message.getBodyCase()) {
             case RAFT -> raftHost.onMessage(peer, message.getRaft());
 
             case DATA_REQUEST -> onDataRequest(peer, message.getDataRequest());
             case ADMIN_REQUEST -> onAdminRequest(peer, message.getAdminRequest());
             case DIRECTIVE -> onDirective(message.getDirective());
-            case COPY_REQUEST -> onCopyRequest(peer, message.getCopyRequest());
-            case COPY_REPLY -> onCopyReply(peer, message.getCopyReply());
+            case COPY_REQUEST -> onCopyRequest(Detours.getSource(peer, message), peer, message.getCopyRequest());
+            case COPY_REPLY -> onCopyReply(Detours.getSource(peer, message), peer, message.getCopyReply());
             case TABLE_REQUEST ->
                 deliverToShard(
                         message.getTableRequest().getShard(),
@@ -278,7 +282,8 @@ public final class ServerNode implements Endpoint {
         }
     }
 
-    private void onCopyRequest(int peer, CopyRequest request) {
+    private void onCopyRequest(int peer, int lastHop, CopyRequest request) {
+        server.transfers().getDetours().recordRequest(peer, lastHop, server.getNowMs());
         ShardReplica shard = shards.find(request.getRecipient());
         if (shard != null) {
             shard.onCopyRequest(peer, request);
@@ -287,7 +292,8 @@ public final class ServerNode implements Endpoint {
         }
     }
 
-    private void onCopyReply(int peer, CopyReply reply) {
+    private void onCopyReply(int peer, int lastHop, CopyReply reply) {
+        server.transfers().getDetours().recordReply(peer, lastHop);
         if (!reply.getAnswersProbe()) {
             server.directory().recordCopyReply(peer, server.getNowMs());
         }
@@ -414,6 +420,7 @@ public final class ServerNode implements Endpoint {
         long nowMs = server.getNowMs();
         shards.getAll().forEach(shard -> shard.onTick(nowMs));
         server.replies().getWriteGuard().onTick(nowMs);
+        server.transfers().getDetours().removeExpired(nowMs);
         server.copyScheduler().sendBatches();
     }
 

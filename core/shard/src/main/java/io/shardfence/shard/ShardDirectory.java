@@ -1,7 +1,9 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,15 @@ final class ShardDirectory {
 
     List<Integer> getReplicas(int shard) {
         return shard < topology.getShardsCount() ? topology.getShards(shard).getReplicasList() : List.of();
+    }
+
+    /** Returns the nodes that could forward between {@code source} and {@code destination}, with the coordinators last. */
+    List<Integer> listForwarders(int source, int destination) {
+        return topology.getNodesList().stream()
+                .map(NodeInfo::getId)
+                .filter(node -> node != source && node != destination)
+                .sorted(Comparator.comparing(coordinators::contains))
+                .toList();
     }
 
     void recordCopyReply(int node, long nowMs) {

@@ -24,7 +24,7 @@ public final class TableTransfers {
     private volatile List<TransferStatistics.Wait> waits = List.of();
 
     public TableTransfers(TransferThread thread, TableFiles files, Pacer pacer) {
-        context = new TransferContext(thread, files, pacer);
+        context = new TransferContext(thread, files, pacer, new Detours(pacer));
         processor = new ProcessorProbe(context.getScheduler(), pacer.disk);
         server = new TableServer(context, processor);
         downloads = new Downloads(context, processor, server::notifyWatchers);
@@ -49,6 +49,10 @@ public final class TableTransfers {
     /** As {@link #fetchTable}, for a file that restores a replica. It goes first, and may use more of the disk. */
     public Fetch fetchSnapshotTable(TableFile table, int source, FetchListener listener) {
         return startFetch(table, List.of(source), true, listener);
+    }
+
+    public Detours getDetours() {
+        return context.detours();
     }
 
     public TableFiles getFiles() {
@@ -83,7 +87,11 @@ public final class TableTransfers {
 
     private final class Receiver implements Endpoint {
         @Override
-        public void onMessage(int peer, Envelope envelope) {
+        public void onMessage(int sender, Envelope envelope) {
+            if (getDetours().forwardMessage(context.thread().getEnvironment().network(), sender, envelope)) {
+                return;
+            }
+            int peer = Detours.getSource(sender, envelope);
             TransferMessage message = envelope.getTransfer();
             processor.requestSamples();
             switch (message.getBodyCase()) {

@@ -8,7 +8,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.TransferMessage;
 
 /** The services of the code that runs on a node's transfer thread. */
-record TransferContext(TransferThread thread, TableFiles files, Pacer pacer) {
+record TransferContext(TransferThread thread, TableFiles files, Pacer pacer, Detours detours) {
     Scheduler getScheduler() {
         return thread.getEnvironment().scheduler();
     }
@@ -22,12 +22,11 @@ record TransferContext(TransferThread thread, TableFiles files, Pacer pacer) {
     }
 
     void send(int peer, TransferMessage.Builder message) {
-        thread.getEnvironment()
-                .network()
-                .send(
-                        peer,
-                        Lane.TABLE,
-                        Envelope.newBuilder().setTransfer(message).build());
+        detours.sendMessage(
+                thread.getEnvironment().network(),
+                peer,
+                Lane.TABLE,
+                Envelope.newBuilder().setTransfer(message));
     }
 
     void hitProbe(TransferProbe probe) {

@@ -18,6 +18,7 @@ import io.shardfence.shard.state.ShardRules;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -136,6 +137,43 @@ class JobLivenessTest {
 
         assertCommitsWithin(120_000);
         assertThat(writeResults).noneMatch(DataResult::isFailure);
+    }
+
+    /** With two servers, only a coordinator reaches both. */
+    @ParameterizedTest
+    @CsvSource({"3, 20", "3, 400", "2, 400"})
+    void copyBetweenSoleReplicasAvoidsTheirCutLink(int serverCount, int rowCount) {
+        startCluster(serverCount, 1);
+        insertRows(rowCount, ROW_BYTES);
+        cluster.getNetwork().blockLink(listReplicas(0).get(0), listReplicas(1).get(0));
+        cluster.getNetwork().blockLink(listReplicas(1).get(0), listReplicas(0).get(0));
+
+        beginReshard(Limit.NONE, Fault.NONE);
+
+        assertCommitsWithin(60_000);
+    }
+
+    @Test
+    void copyTakesNoDetourAfterARestartOfItsRecipient() {
+        startCluster(2, 1);
+        insertRows(400, ROW_BYTES);
+        beginReshard(Limit.JOB_RATE, Fault.NONE);
+        cluster.getScheduler().runFor(1_000);
+        SimulatedNode recipient = cluster.getNode(listReplicas(1).get(0));
+        recipient.getProcess().crash();
+        cluster.getScheduler().runFor(12_000);
+        recipient.start();
+        cluster.getScheduler().runFor(8_000);
+        List<Integer> forwarders = new ArrayList<>();
+        cluster.getNetwork().addFilter((sender, receiver, lane, message) -> {
+            if (message.getDetourDestination() != 0) {
+                forwarders.add(receiver);
+            }
+            return true;
+        });
+
+        assertCommitsWithin(60_000);
+        assertThat(forwarders).isEmpty();
     }
 
     private void startCluster(int serverCount, int replicaCount) {
