@@ -501,6 +501,7 @@ final class CopySender {
     private Consumer<@Nullable CopyBatch> beginBuild(int exporterNode, Runnable release) {
         buildRelease = release;
         long changeCount = copy.getChangeCount();
+        boolean isFromCache = acceptedCursor.getScanComplete() && source.hasCachedChanges(cursor);
         return batch -> {
             buildRelease = null;
             if (batch == null) {
@@ -512,7 +513,10 @@ final class CopySender {
             } else {
                 cursor = batch.getTo();
                 // A new leader's first batch is a guess, which must not evict the changes that the recipient lacks.
-                source.recordSent(acceptedCursor.getScanComplete() ? cursor : acceptedCursor);
+                long unlistedBytes = source.recordSent(acceptedCursor.getScanComplete() ? cursor : acceptedCursor);
+                if (isFromCache) {
+                    writeCredit.chargeRelistedKeys(batch, state.getRowFormat(), unlistedBytes);
+                }
                 boolean complete = cursor.getScanComplete() && cursor.getChangeCount() >= changeCount;
                 sendRequest(
                         CopyRequest.newBuilder()

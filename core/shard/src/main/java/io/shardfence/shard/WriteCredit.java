@@ -66,11 +66,20 @@ final class WriteCredit {
         balanceBytes += Math.max(0, Math.min(byteCount - cancelledBytes, initialBytes - balanceBytes));
     }
 
+    /** Charges the keys of {@code batch} that stay in the backlog, because a free rewrite was applied while it was built. */
+    void chargeRelistedKeys(CopyBatch batch, RowFormat rowFormat, long unlistedBytes) {
+        balanceBytes -= Math.max(0, countChangeBytes(batch, rowFormat) - unlistedBytes);
+    }
+
+    void onChangesAccepted(CopyBatch batch, RowFormat rowFormat) {
+        addCredit((long) (WRITE_FRACTION * countChangeBytes(batch, rowFormat)));
+    }
+
     /**
      * Counts the bytes of {@code batch} as writes are charged: without message headers and row trailers. With them, small
      * rows and batches without a change would earn more credit than their writes cost.
      */
-    void onChangesAccepted(CopyBatch batch, RowFormat rowFormat) {
+    private static long countChangeBytes(CopyBatch batch, RowFormat rowFormat) {
         long byteCount = 0;
         for (Row row : batch.getRowsList()) {
             byteCount += row.getKey().size()
@@ -82,7 +91,7 @@ final class WriteCredit {
         for (ByteString deleteRecord : batch.getDeleteRecordsList()) {
             byteCount += deleteRecord.size();
         }
-        addCredit((long) (WRITE_FRACTION * byteCount));
+        return byteCount;
     }
 
     void addCredit(long earnedBytes) {

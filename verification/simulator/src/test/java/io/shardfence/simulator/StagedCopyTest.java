@@ -120,9 +120,10 @@ class StagedCopyTest {
         waitForCommit();
     }
 
-    @Test
-    void throttledReshardCommitsWhileEachHotRowHasAWriteInTheLog() {
-        cluster.getMembers().forEach(node -> node.getDisk().setSyncDelayUs(50_000, 50_000));
+    @ParameterizedTest
+    @ValueSource(ints = {30_000, 50_000})
+    void throttledReshardCommitsWhileEachHotRowHasAWriteInTheLog(int syncDelayUs) {
+        cluster.getMembers().forEach(node -> node.getDisk().setSyncDelayUs(syncDelayUs, syncDelayUs));
         for (int index = 0; index < 32; index++) {
             rewriteRow(index % 16);
         }

@@ -159,11 +159,18 @@ public final class CopySource {
         }
     }
 
-    /** Notes that batches up to {@code cursor} are on their way. If one is lost, the stored changed keys still have it. */
-    public void recordSent(CopyCursor cursor) {
-        if (copy.recentChanges != null) {
-            copy.recentChanges.removeBelow(cursor.getChangeCount());
+    /**
+     * Notes that batches up to {@code cursor} are on their way, and returns the bytes that thereby leave the cache. If a batch is
+     * lost, the stored changed keys still have it.
+     */
+    public long recordSent(CopyCursor cursor) {
+        RecentChanges recent = copy.recentChanges;
+        if (recent == null) {
+            return 0;
         }
+        long listedBytes = recent.getByteCount();
+        recent.removeBelow(cursor.getChangeCount());
+        return listedBytes - recent.getByteCount();
     }
 
     public PrepareMove buildPrepare() {
