@@ -16,6 +16,7 @@ therefore harmless. If an old disk has forgotten an election, the [branches](div
 | Permit after a few seconds | A new cluster whose third server starts late would begin without redundancy. |
 
 **What remains.** If a founder dies between two peers' elections and its answer to the third, a matter of milliseconds, the shard is active and waits as in [stalls-7](bug-stalls-7.md). The permit is argued, not model-checked.
+By reasoning, activating a shard only when no live founder waits would close that window, but one cut link between two founders would then keep a shard forming that can serve. It was not built.
 
 **Cost.** One message type. Without `node remove` the shard forms only after the repair timeout.
 

@@ -17,7 +17,6 @@ import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,10 +129,11 @@ class DuplicateNodeTest extends PeerFixture {
     }
 
     /** Returns once the port is open. The result completes with the admission. */
-    private static CompletableFuture<Void> listenAndAwaitAdmission(TestPeer peer) throws IOException {
+    private static CompletableFuture<Void> listenAndAwaitAdmission(TestPeer peer)
+            throws IOException, InterruptedException {
         peer.stopListening();
         CompletableFuture<Void> admission = CompletableFuture.runAsync(
-                () -> peer.runtime.listenAndAwaitAdmission(HOST, peer.getPort(), TimeUnit.MINUTES.toMillis(1)),
+                () -> peer.runtime.listenAndAwaitAdmission(HOST, peer.getPort(), TimeUnit.HOURS.toMillis(1)),
                 task -> new Thread(task).start());
         while (true) {
             try {
@@ -141,7 +141,7 @@ class DuplicateNodeTest extends PeerFixture {
                 return admission;
             } catch (ConnectException e) {
                 assertThat(admission).isNotDone();
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+                assertThat(peer.failures.poll(10, TimeUnit.MILLISECONDS)).isNull();
             }
         }
     }
