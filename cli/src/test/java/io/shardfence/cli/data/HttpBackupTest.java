@@ -70,7 +70,16 @@ class HttpBackupTest {
                         .get("skipped_count")
                         .asInt())
                 .isOne();
-        runOperation(source, 200, "/v1/import", "'id':'h','file':'row.jsonl','overwrite':true");
+        String importFields = "'id':'h','file':'row.jsonl','overwrite':true";
+        JsonNode imported = runOperation(source, 200, "/v1/import", importFields);
+        // That node has no file directory.
+        assertThat(runOperation(source, "coordinator-1", 200, "/v1/import", importFields))
+                .isEqualTo(imported);
+        Files.writeString(directory.resolve("invalid.jsonl"), "[]\n");
+        assertThat(runOperation(source, 409, "/v1/import", "'id':'invalid','file':'invalid.jsonl'")
+                        .at("/outcome/status")
+                        .asText())
+                .isEqualTo("rejected");
         assertThat(TestRows.readRows(source)).isEqualTo(rows);
 
         assertThat(runOperation(source, 400, "/v1/export", "'id':'i','file':'a/b'")
@@ -106,6 +115,8 @@ class HttpBackupTest {
         assertThat(runOperation(source, "coordinator-1", 409, "/v1/import", "'id':'import','file':'row.jsonl'")
                         .toString())
                 .contains("id_conflict");
+        assertThat(runOperation(source, "coordinator-1", 200, "/v1/import", fields))
+                .isEqualTo(expected);
         assertThat(TestRows.readRows(source)).isEqualTo(Map.of("payment", "settled"));
     }
 

@@ -1,6 +1,7 @@
 package io.shardfence.server.http;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT;
+import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +21,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +40,14 @@ final class BackupHandlers {
     /** Oldest first. Only the event loop uses it. */
     private final Map<String, Task> tasksById = new LinkedHashMap<>();
 
-    private record Task(BeginBackupOperationRecord operation, CompletableFuture<Response> response) {
+    /** {@code hasStarted} is true once the coordinators have given the id to this task, which proves its arguments. */
+    private record Task(
+            BeginBackupOperationRecord operation, AtomicBoolean hasStarted, CompletableFuture<Response> response) {
+        /** After a 400, another node may still begin the operation. */
         boolean isFinal() {
             return response.isDone()
                     && !response.isCompletedExceptionally()
+                    && response.join().status() != 400
                     && response.join().status() != 503;
         }
     }
@@ -80,6 +87,16 @@ final class BackupHandlers {
                 parsed.getId(), operation.getPath().template(), arguments);
         tasksById.values().removeIf(other -> other.response().isDone() && !other.isFinal());
         Task task = tasksById.get(parsed.getId());
+        if (task != null && !task.operation().equals(record)) {
+            if (task.hasStarted().get()) {
+                return completedFuture(Response.createError(OUTCOME_STATUS_ID_CONFLICT, ID_CONFLICT_REASON));
+            } else if (!task.response().isDone()) {
+                return completedFuture(createRunningResponse());
+            }
+            // Only the coordinators know which arguments came first.
+            tasksById.remove(parsed.getId());
+            task = null;
+        }
         if (task == null) {
             if (tasksById.values().stream()
                             .filter(other -> !other.response().isDone())
@@ -89,32 +106,49 @@ final class BackupHandlers {
                         OUTCOME_STATUS_RETRYABLE,
                         "this node already runs " + MAX_RUNNING_COUNT + " backup operations"));
             }
-            task = new Task(
-                    record,
-                    log.runOnce(
-                            record,
-                            AdminHandlers.formatCaller("", request.clientHost()),
-                            () -> CompletableFuture.supplyAsync(
-                                    () -> process.runCommand(
-                                            clusterFile,
-                                            dataDirectory,
-                                            () -> log.checkOwnMembership().get()),
-                                    executor)));
+            task = startTask(record, AdminHandlers.formatCaller("", request.clientHost()), process);
             tasksById
                     .values()
                     .removeIf(other -> tasksById.size() >= MAX_RETAINED_COUNT
                             && other.response().isDone());
             tasksById.put(parsed.getId(), task);
-        } else if (!task.operation().equals(record)) {
-            return completedFuture(Response.createError(OUTCOME_STATUS_ID_CONFLICT, ID_CONFLICT_REASON));
         }
-        Response running = Response.createError(
-                OUTCOME_STATUS_RETRYABLE,
-                "the operation is running, or waits for the coordinators; send the same request again");
         return task.response()
                 .copy()
                 .completeOnTimeout(
-                        running, RequestTimeouts.getTimeoutMs(parsed.getTimeoutMs(), true), TimeUnit.MILLISECONDS);
+                        createRunningResponse(),
+                        RequestTimeouts.getTimeoutMs(parsed.getTimeoutMs(), true),
+                        TimeUnit.MILLISECONDS);
+    }
+
+    /** A node that cannot run {@code process} still answers for an operation that another node has begun. */
+    private Task startTask(BeginBackupOperationRecord record, String caller, BackupProcess process) {
+        AtomicBoolean hasStarted = new AtomicBoolean();
+        Supplier<CompletableFuture<Response>> runner = () -> {
+            hasStarted.set(true);
+            return CompletableFuture.supplyAsync(
+                    () -> process.runCommand(
+                            clusterFile,
+                            dataDirectory,
+                            () -> log.checkOwnMembership().get()),
+                    executor);
+        };
+        String nodeError = process.nodeError();
+        return new Task(
+                record,
+                hasStarted,
+                nodeError == null
+                        ? log.runOnce(record, caller, runner)
+                        : log.isRecorded(record)
+                                .thenCompose(isRecorded -> isRecorded
+                                        ? log.runOnce(record, caller, runner)
+                                        : completedFuture(Response.createError(OUTCOME_STATUS_INVALID, nodeError))));
+    }
+
+    private static Response createRunningResponse() {
+        return Response.createError(
+                OUTCOME_STATUS_RETRYABLE,
+                "the operation is running, or waits for the coordinators; send the same request again");
     }
 
     private static void checkFields(BackupOperation operation, Map<String, @Nullable Object> fields) {

@@ -75,7 +75,7 @@ final class BackupOperationLog {
     CompletableFuture<Response> runOnce(
             BeginBackupOperationRecord operation, String caller, Supplier<CompletableFuture<Response>> runner) {
         Command begin = Command.newBuilder()
-                .setId("backup-operation-" + computeDigest(operation.getId()))
+                .setId(getCommandId(operation))
                 .setCaller(caller)
                 .setInvocation(ThreadLocalRandom.current().nextLong())
                 .setBeginBackupOperation(operation.toBuilder().setNodeId(nodeId))
@@ -83,6 +83,18 @@ final class BackupOperationLog {
         // The coordinators may record the command even if this process ends before their reply.
         return recovery.thenCompose(unused -> outbox.saveCommand(begin))
                 .thenComposeAsync(unused -> beginOperation(begin, runner), eventLoop);
+    }
+
+    /** Completes with whether any node has begun an operation with the id of {@code operation}. */
+    CompletableFuture<Boolean> isRecorded(BeginBackupOperationRecord operation) {
+        AdminRequest.Builder query = AdminRequest.newBuilder();
+        query.getOutcomeBuilder().setId(getCommandId(operation));
+        return outbox.sendUntilAnswered(query.build())
+                .thenApply(reply -> Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_OK);
+    }
+
+    private static String getCommandId(BeginBackupOperationRecord operation) {
+        return "backup-operation-" + computeDigest(operation.getId());
     }
 
     private CompletableFuture<?> recoverCommand(Command command) {

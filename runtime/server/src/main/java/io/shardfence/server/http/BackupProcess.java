@@ -20,11 +20,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A backup command in a child process, so that its heap and its garbage collections cannot affect the node. */
-record BackupProcess(List<String> arguments) {
+/**
+ * A backup command in a child process, so that its heap and its garbage collections cannot affect the node.
+ *
+ * @param nodeError why this node's environment cannot run the command, although another node's may
+ */
+record BackupProcess(List<String> arguments, @Nullable String nodeError) {
     private static final Logger LOG = LoggerFactory.getLogger(BackupProcess.class);
     private static final String DIRECTORY_VARIABLE = "SHARDFENCE_FILE_DIRECTORY";
     private static final Pattern FILE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
@@ -32,6 +37,10 @@ record BackupProcess(List<String> arguments) {
     /** {@code presentFields} distinguishes an absent field of {@code request} from an empty one. */
     static BackupProcess create(BackupOperation operation, BackupOperationRequest request, Set<String> presentFields) {
         List<String> arguments = new ArrayList<>(operation.getCommand());
+        String directory = System.getenv().getOrDefault(DIRECTORY_VARIABLE, "");
+        String nodeError = presentFields.contains("file") && directory.isEmpty()
+                ? "field 'file' needs a node that was started with " + DIRECTORY_VARIABLE
+                : null;
         for (String name :
                 operation.getFields().stream().filter(presentFields::contains).toList()) {
             String value = request.getField(
@@ -39,13 +48,13 @@ record BackupProcess(List<String> arguments) {
                     .toString();
             if (value.indexOf('\0') >= 0) {
                 throw new InvalidInputException("field '" + name + "' must not contain U+0000");
+            } else if (name.equals("repository") && !value.startsWith("/") && !value.startsWith("s3://")) {
+                throw new InvalidInputException("field 'repository' must be an absolute path or s3://bucket/prefix");
             } else if (!name.equals("key")
                     && !name.equals("id")
                     && !Charset.defaultCharset().newEncoder().canEncode(value)) {
-                throw new InvalidInputException("field '" + name + "' has a character that " + Charset.defaultCharset()
-                        + ", the encoding of the node's locale, lacks");
-            } else if (name.equals("repository") && !value.startsWith("/") && !value.startsWith("s3://")) {
-                throw new InvalidInputException("field 'repository' must be an absolute path or s3://bucket/prefix");
+                nodeError = "field '" + name + "' has a character that " + Charset.defaultCharset()
+                        + ", the encoding of the node's locale, lacks";
             }
             switch (name) {
                 case "id", "timeout_ms" -> {}
@@ -53,16 +62,20 @@ record BackupProcess(List<String> arguments) {
                     arguments.add("--key-base64=" + Base64.getEncoder().encodeToString(value.getBytes(UTF_8)));
                 case "max_pause_ms" -> arguments.add("--max-pause=" + value + "ms");
                 case "file" ->
-                    arguments.add((operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(value));
+                    arguments.add(
+                            (operation == BackupOperation.EXPORT ? "--output=" : "") + resolveFile(directory, value));
                 default -> arguments.add("--" + name.replace('_', '-') + "=" + value);
             }
         }
         arguments.add("--json");
-        return new BackupProcess(arguments);
+        return new BackupProcess(arguments, nodeError);
     }
 
     /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. */
     Response runCommand(Path clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
+        if (nodeError != null) {
+            return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
+        }
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
@@ -106,9 +119,13 @@ record BackupProcess(List<String> arguments) {
             return Response.createJson(200, tree);
         } else if (tree.get("outcome") instanceof Map<?, ?> fields) {
             Outcome.Builder outcome = ProtoBinder.STRICT.bindFields(fields, Outcome.newBuilder());
-            return outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE
-                    ? createUnknownOutcome(outcome.getReason())
-                    : Response.createJson(HttpApi.getHttpStatus(outcome.getStatus()), tree);
+            return switch (outcome.getStatus()) {
+                case OUTCOME_STATUS_RETRYABLE -> createUnknownOutcome(outcome.getReason());
+                // `invalid` would say that nothing was recorded, but the id is used.
+                case OUTCOME_STATUS_INVALID ->
+                    Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, outcome.getReason());
+                default -> Response.createJson(HttpApi.getHttpStatus(outcome.getStatus()), tree);
+            };
         }
         return createUnknownOutcome(String.valueOf(tree.get("error")));
     }
@@ -122,12 +139,9 @@ record BackupProcess(List<String> arguments) {
                         + reason);
     }
 
-    private static Path resolveFile(String name) {
-        String directory = System.getenv().getOrDefault(DIRECTORY_VARIABLE, "");
+    private static Path resolveFile(String directory, String name) {
         if (!FILE_NAME.matcher(name).matches()) {
             throw new InvalidInputException("field 'file' must be a name that matches " + FILE_NAME);
-        } else if (directory.isEmpty()) {
-            throw new InvalidInputException("field 'file' needs a node that was started with " + DIRECTORY_VARIABLE);
         }
         return Path.of(directory, name).toAbsolutePath();
     }
