@@ -17,7 +17,7 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | founder-1 | A founder that missed a new cluster's first start [counts as an empty disk](bug-founder-1.md) until it has caught up. |
 | upgrade-1 | A lost placement of 0.5.0 is [missed](bug-upgrade-1.md) if the coordinators reach its version before a server's first heartbeat. |
 | operator-10 | A founder that dies within milliseconds of its group's formation still leaves it [waiting](bug-operator-10.md). |
-| nights-4 | A restore that may not write to the repository [cannot pin its backup](bug-nights-4.md), and warns. Two clusters with one id that restore one backup at once share a pin. |
+| nights-4 | A restore that may not write to the repository [cannot pin its backup](bug-nights-4.md), and warns. Two clones of one cluster that restore one backup at once share a pin. |
 | audit-2 | `can-restart` misses a link between followers for about a second after it is cut. |
 | Volumes | A volume from a replica's rebuild can leave its restored group waiting for `recover --trust-disks`. |
 

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -107,6 +108,9 @@ class BackupAfterRollbackTest {
         JsonNode prune = runPrune();
         assertThat(prune.get("deleted")).isEmpty();
         assertThat(prune.at("/restore_pins/0/backup").asText()).isEqualTo(restoredId);
+        String creationId =
+                HexFormat.of().toHexDigits(cluster.getAdmin().getTopology().getCreationId());
+        assertThat(pins.toFile().list()).singleElement().asString().contains(creationId);
         // As a prune does that began before the restore.
         Files.delete(Path.of(getRepositoryPath(), "backups", restoredId));
         cluster.runJson(0, restore);

@@ -61,7 +61,10 @@ public final class RepositoryRestore implements RestoreSource {
         this.notices = new ProgressNotices(notices);
         FileCheck.checkLayers(repository, manifest.getLayersList());
         reader = new BackupReader(repository, manifest);
-        pin = new RestorePin(manifest.getBackupId(), admin.getBriefStatus().getClusterId());
+        pin = new RestorePin(
+                manifest.getBackupId(),
+                admin.getCurrentTopology().getCreationId(),
+                admin.getBriefStatus().getClusterId());
         warnings = notices;
     }
 

@@ -2,15 +2,20 @@ package io.shardfence.backup.repository;
 
 import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * A file that protects a backup from prunes while the cluster {@code clusterId} restores it. It holds a copy of the manifest,
  * which a prune that began earlier may still delete. See journal/bug-nights-4.md.
+ *
+ * @param creationId tells apart the clusters that were created from one file
  */
-public record RestorePin(String backupId, String clusterId) {
+public record RestorePin(String backupId, long creationId, String clusterId) {
     static final String DIRECTORY = "restores";
+    private static final Pattern FILE_NAME = Pattern.compile("([^.]+)\\.([0-9a-f]{16})\\.(.*)");
 
     public RestorePin {
         Catalog.checkId(backupId);
@@ -18,9 +23,9 @@ public record RestorePin(String backupId, String clusterId) {
 
     static List<RestorePin> parseNames(List<String> fileNames) {
         return fileNames.stream()
-                .map(name -> name.split("\\.", 2))
-                .filter(components -> components.length == 2 && Catalog.isId(components[0]))
-                .map(components -> new RestorePin(components[0], components[1]))
+                .map(FILE_NAME::matcher)
+                .filter(name -> name.matches() && Catalog.isId(name.group(1)))
+                .map(name -> new RestorePin(name.group(1), HexFormat.fromHexDigitsToLong(name.group(2)), name.group(3)))
                 .toList();
     }
 
@@ -39,6 +44,6 @@ public record RestorePin(String backupId, String clusterId) {
     }
 
     private String getFileName() {
-        return DIRECTORY + "/" + backupId + "." + clusterId;
+        return DIRECTORY + "/" + backupId + "." + HexFormat.of().toHexDigits(creationId) + "." + clusterId;
     }
 }

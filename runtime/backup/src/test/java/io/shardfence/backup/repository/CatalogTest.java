@@ -117,7 +117,7 @@ class CatalogTest {
     @Test
     void pruneKeepsAndReportsAPinnedBackupUntilItIsNamed() throws Exception {
         List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
-        RestorePin pin = new RestorePin(ids.get(1), "target.1");
+        RestorePin pin = new RestorePin(ids.get(1), -1, "target.1");
         assertThat(pin.writeFile(backups.repository, catalog.readManifest(null)))
                 .isTrue();
         String newestId = backups.addBackup(true);
@@ -137,7 +137,7 @@ class CatalogTest {
             ModelBackups restorer = new ModelBackups(root);
             BackupManifest manifest = restorer.catalog.readManifest(restorer.addBackup(true));
             restorer.addBackup(true);
-            RestorePin pin = new RestorePin(manifest.getBackupId(), "target");
+            RestorePin pin = new RestorePin(manifest.getBackupId(), 1, "target");
             AtomicInteger remainingCallCount = new AtomicInteger(callIndex);
             AtomicBoolean pinned = new AtomicBoolean();
             ObjectStore store = ObjectStore.open(ModelBackups.createAccess(root));
@@ -171,9 +171,9 @@ class CatalogTest {
             Files.setAttribute(directory, "unix:gid", 5678);
         }
 
-        new RestorePin(id, "target").writeFile(backups.repository, catalog.readManifest(id));
+        new RestorePin(id, 1, "target").writeFile(backups.repository, catalog.readManifest(id));
 
-        for (String name : List.of("restores", "restores/" + id + ".target")) {
+        for (String name : List.of("restores", "restores/" + id + ".0000000000000001.target")) {
             assertThat(Files.readAttributes(directory.resolve(name), "unix:uid,gid"))
                     .isEqualTo(Files.readAttributes(directory, "unix:uid,gid"));
         }
