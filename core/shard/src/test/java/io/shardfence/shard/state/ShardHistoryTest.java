@@ -101,11 +101,13 @@ class ShardHistoryTest {
             shard.applyDirective(COPY);
         }
         assertThat(canResume(restored)).isTrue();
+        recipient.applyBatch(1, donor.buildBatch(1, getCursor(), 1));
         sequence = 10;
         writeKey(donor, "lost");
         recipient.applyBatch(1, donor.buildBatch(1, getCursor(), 1));
 
         restored.leadershipId = 1;
+        assertThat(getCursor().getChangeCount()).isZero();
         assertThat(canResume(restored)).isFalse();
         writeKey(restored, "later");
         assertThat(canResume(restored)).isFalse();
