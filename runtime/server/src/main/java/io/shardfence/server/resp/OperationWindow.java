@@ -69,6 +69,10 @@ final class OperationWindow {
         return memory;
     }
 
+    OutageClock getOutageClock() {
+        return outageClock;
+    }
+
     boolean hasCapacity() {
         return operationCount < MAX_OPERATION_COUNT
                 && ready.isEmpty()

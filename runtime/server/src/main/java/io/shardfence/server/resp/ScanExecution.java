@@ -112,7 +112,11 @@ final class ScanExecution implements Execution {
             heldBytes += pageBytes;
             pageCount++;
             fetching = true;
+            long startNs = window.getOutageClock().getRunningNs();
             keyspace.scanKeys(nextRow, pageKeyCount, result -> {
+                if (!result.isOk()) {
+                    window.getOutageClock().recordFailure(startNs);
+                }
                 fetching = false;
                 fetchedPage = result;
                 window.requestTurn();

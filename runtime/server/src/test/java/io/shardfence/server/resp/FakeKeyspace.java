@@ -33,6 +33,7 @@ final class FakeKeyspace implements Keyspace {
     /** Another client writes these keys, so that each write of them needs a confirmation. */
     final Set<String> contendedKeys = new HashSet<>();
 
+    boolean failsScans;
     int cancelledCount;
     int abandonmentCount;
     int scannedCount;
@@ -92,6 +93,15 @@ final class FakeKeyspace implements Keyspace {
     @Override
     public void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback) {
         pending.add(() -> {
+            if (failsScans) {
+                callback.accept(new QueryResult(
+                        ShardQueryReply.newBuilder()
+                                .setCode(ResultCode.RESULT_CODE_UNAVAILABLE)
+                                .build(),
+                        0,
+                        "injected"));
+                return;
+            }
             ShardQueryReply.Builder page = ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
             for (RowCursor row : rows.tailMap(from).keySet()) {
                 if (page.getRowsCount() == maxKeyCount) {

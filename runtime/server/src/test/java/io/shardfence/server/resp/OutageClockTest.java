@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.client.DataResult.Status;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,5 +42,17 @@ class OutageClockTest {
 
         assertThat(connection.readReplies().lines().toList().get(readCount)).startsWith(expectedPrefix);
         assertThat(connection.runCommand("SET", "a", "1")).isEqualTo("+OK\r\n");
+    }
+
+    @Test
+    void writeExpiresBehindScansThatFail() {
+        connection.keyspace.failsScans = true;
+        connection.sendBytes("SCAN 0\n".repeat(18) + "SET a 1\n");
+        for (int index = 0; index < 18; index++) {
+            connection.runLoop(Keyspace.TIMEOUT_MS);
+            connection.keyspace.completeOneOperation();
+        }
+
+        assertThat(connection.readReplies().lines()).hasSize(19).allMatch(reply -> reply.startsWith("-UNAVAILABLE"));
     }
 }
