@@ -30,6 +30,7 @@ import io.shardfence.transport.EventLoopRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -132,6 +133,7 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Reads a page of keys. A scan from {@link KeyPage#FIRST} returns each key that exists throughout exactly once. */
     public CompletableFuture<KeyPage> scanKeys(RowCursor from, int maxKeyCount) {
+        Objects.requireNonNull(from, "from");
         if (maxKeyCount < 1) {
             throw new IllegalArgumentException("maxKeyCount must be positive, but is " + maxKeyCount);
         }
@@ -143,6 +145,9 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Runs any operation at once, without copying its bytes. The future never fails: a failure is a status of the result. */
     public CompletableFuture<DataResult> execute(OperationKind kind, ByteString key, ByteString value) {
+        if (Objects.requireNonNull(kind, "kind") == OperationKind.UNRECOGNIZED) {
+            throw new IllegalArgumentException("kind must not be " + kind);
+        }
         // An abandoned batch is ordered only before later writes of its first key. The restore's fence covers the
         // others.
         if (restoreToken == 0
@@ -166,6 +171,8 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Reads one replica's own rows, which may be out of date. {@code topology} has the address of {@code node}. */
     public CompletableFuture<ShardQueryReply> salvageRows(Topology topology, int shard, int node, SalvageRows request) {
+        Objects.requireNonNull(topology, "topology");
+        Objects.requireNonNull(request, "request");
         return submitQuery(callback -> {
             client.setTopology(topology);
             client.salvageRows(shard, node, request, timeoutMs, callback);
@@ -174,12 +181,12 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Sends an operator's request over the binary protocol. The future never fails: the reply is then retryable. */
     public CompletableFuture<AdminReply> sendAdminRequest(AdminRequest request, Duration timeout) {
+        long callTimeoutMs = clampTimeout(timeout).toMillis();
         return tracker.submitRequest(
                 runtime,
                 request.getSerializedSize(),
                 failure -> ClusterClient.createRetryableReply(request, failure.reason()),
-                callback ->
-                        client.sendAdminRequest(request, clampTimeout(timeout).toMillis(), callback));
+                callback -> client.sendAdminRequest(request, callTimeoutMs, callback));
     }
 
     /**
@@ -192,12 +199,17 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** For backups. See {@link ClusterClient#streamCut}. */
     public void streamCut(int node, BackupQuery cutQuery, SnapshotSink.Header header, SnapshotSink sink) {
+        Objects.requireNonNull(cutQuery, "cutQuery");
+        Objects.requireNonNull(header, "header");
         streamRows(sink, forwarding -> client.streamCut(node, cutQuery, header, timeoutMs, forwarding));
     }
 
     /** For backups. See {@link ClusterClient#takeCut}. The future never fails, and {@code cancellation} completes it early. */
     public CompletableFuture<ClusterCut> takeCut(
             TakeCut request, List<ShardEntryId> baseCuts, int shardCount, CompletionStage<?> cancellation) {
+        Objects.requireNonNull(request, "request");
+        Objects.requireNonNull(baseCuts, "baseCuts");
+        Objects.requireNonNull(cancellation, "cancellation");
         return tracker.submitRequest(
                 runtime,
                 0,
@@ -210,15 +222,17 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** For backups. See {@link ClusterClient#sendBackupQuery}. The future never fails. */
     public CompletableFuture<QueryResult> sendBackupQuery(int node, int shard, BackupQuery query, Duration timeout) {
+        Objects.requireNonNull(query, "query");
+        long callTimeoutMs = clampTimeout(timeout).toMillis();
         return tracker.submitRequest(
                 runtime,
                 0,
                 ShardfenceClient::createFailedQuery,
-                callback -> client.sendBackupQuery(
-                        node, shard, query, clampTimeout(timeout).toMillis(), callback));
+                callback -> client.sendBackupQuery(node, shard, query, callTimeoutMs, callback));
     }
 
     private void streamRows(SnapshotSink sink, Consumer<SnapshotSink> starter) {
+        Objects.requireNonNull(sink, "sink");
         CompletableFuture<Outcome> end = tracker.submitRequest(
                 runtime,
                 0,

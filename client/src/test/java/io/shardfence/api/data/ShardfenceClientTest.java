@@ -1,11 +1,16 @@
 package io.shardfence.api.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.api.local.Ports;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.OperationKind;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -37,6 +42,27 @@ class ShardfenceClientTest {
                 try (Socket connection = newCoordinator.accept()) {
                     assertThat(connection.isConnected()).isTrue();
                 }
+            }
+        }
+    }
+
+    @Test
+    void invalidArgumentFailsInTheCallingThread(@TempDir Path directory) throws IOException {
+        try (ServerSocket coordinator = openListener();
+                ServerSocket server = openListener()) {
+            ClusterFileBuilder builder = new ClusterFileBuilder(directory.resolve("cluster.yaml")).setReplicaCount(1);
+            builder.addNode(NodeEntry.Role.COORDINATOR, Ports.LOOPBACK_HOST, "", coordinator.getLocalPort(), 1, 0);
+            builder.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, "", server.getLocalPort(), 2, 3);
+
+            try (ShardfenceClient client = ShardfenceClient.connect(builder.build(), TIMEOUT)) {
+                assertThatNullPointerException().isThrownBy(() -> client.scanKeys(null, 1));
+                assertThatNullPointerException()
+                        .isThrownBy(() -> client.execute(null, ByteString.EMPTY, ByteString.EMPTY));
+                assertThatIllegalArgumentException()
+                        .isThrownBy(
+                                () -> client.execute(OperationKind.UNRECOGNIZED, ByteString.EMPTY, ByteString.EMPTY));
+                assertThatNullPointerException()
+                        .isThrownBy(() -> client.sendAdminRequest(AdminRequest.getDefaultInstance(), null));
             }
         }
     }
