@@ -10,7 +10,7 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
 | Copies | By reading: stalls-5 remains if the donor's leaders keep restarting. A simulation of that committed. |
 | core-3 | The old disk of a coordinator that was the only voter still gives a false OK if every server that it hears is [outdated too](bug-core-3.md). |
-| wire-2 | A close behind a backlog is found only on a link that keeps [stated bounds](../docs/guarantees.md#closes-behind-a-backlog), and a half-close only once it arrives. |
+| wire-2 | A close behind a backlog is found only on a link that keeps [stated bounds](../docs/guarantees.md#closes-behind-a-backlog), and a half-close only once it arrives. After a stall, a [steady stream](bug-marker-2.md) of contended writes can get errors. |
 | stock-3 | One `SCAN` call reads all rows of a `{tag}` that have the prefix of its pattern, so [a large tag](bug-stock-3.md) can outlast the client's timeout. |
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. [No fix](bug-audit-10.md) was found that keeps promise 8. |
 | history-3 | By reading: a late replica can still [win after a restore](bug-history-3.md) if its group had 64 restarts beside an absent member between two volume snapshots. |

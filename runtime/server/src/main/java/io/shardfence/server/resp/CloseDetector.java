@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The socket stays empty for some round trips. That also withdraws the abandonment.
  *   <li>More input arrives than both kernels can have held.
  *   <li>Output draws no reset.
+ *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
  *
  * <p>It is the first handler of its pipeline, so that it counts the bytes of incomplete TLS records too.
@@ -33,6 +34,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     static final int MIN_BACKLOG_BYTES = 16 << 10;
     /** Twice Linux's default limit. */
     static final int MAX_SEND_BUFFER_BYTES = 8 << 20;
+
+    /** In one interval. That is about 100 Mbit/s if the round trip is short. */
+    static final int MAX_STREAM_BYTES = 128 << 10;
 
     static final long MIN_INTERVAL_MS = 10;
 
@@ -54,6 +58,13 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** The receive window may have been closed since the socket last stayed empty. */
     private boolean hasBacklog;
 
+    /** A check has ended without a proof since the socket last stayed empty. */
+    private boolean hasMissedProof;
+    /** When a check last found the socket empty, or else when the abandonment began. */
+    private long lastEmptyNs;
+    /** A close that the router's own lag may have delayed lies before this offset of the input. */
+    private long laggedCloseOffset;
+
     private boolean checkScheduled;
     private boolean pollCheckScheduled;
     private boolean closed;
@@ -68,7 +79,12 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** The state at the start of a check. */
     private record CheckStart(
-            boolean isReading, long suspicionCount, long readBytes, long writeCount, boolean isWriting) {}
+            boolean isReading,
+            long suspicionCount,
+            long readBytes,
+            long writeCount,
+            boolean isWriting,
+            @Nullable PendingProof proof) {}
 
     CloseDetector(
             Channel channel,
@@ -106,6 +122,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         return hasBacklog;
     }
 
+    /** Returns whether the client sends without waiting for replies, so that a write may need a probe before it arrives. */
+    boolean isStreaming() {
+        return hasMissedProof;
+    }
+
     boolean needsProof() {
         return !waiters.isEmpty();
     }
@@ -114,6 +135,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     void suspectClose() {
         suspicionCount++;
         if (!closed && !caller.isProvisionallyAbandoned()) {
+            lastEmptyNs = channel.eventLoop().ticker().nanoTime();
             abandonProvisionally(abandonments.get());
         }
     }
@@ -124,12 +146,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             return;
         }
         if (pendingProof == null && needsProof()) {
-            long closeOffset = readBytes + getReceiveBufferBytes() + MAX_SEND_BUFFER_BYTES;
-            pendingProof = new PendingProof(abandonments.get(), waiters.size(), closeOffset, replies.getWriteCount());
+            pendingProof =
+                    new PendingProof(abandonments.get(), waiters.size(), getCloseOffset(), replies.getWriteCount());
             replies.writeProbe();
         }
-        CheckStart start = new CheckStart(
-                channel.config().isAutoRead(), suspicionCount, readBytes, replies.getWriteCount(), replies.isWriting());
+        CheckStart start = captureState();
         if (start.isReading() && !hasBacklog && !pollCheckScheduled) {
             pollCheckScheduled = true;
             monitor.runAfterNextPoll(() -> checkPoll(start));
@@ -158,6 +179,16 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         });
     }
 
+    private CheckStart captureState() {
+        return new CheckStart(
+                channel.config().isAutoRead(),
+                suspicionCount,
+                readBytes,
+                replies.getWriteCount(),
+                replies.isWriting(),
+                pendingProof);
+    }
+
     /** If one poll reads all that arrived while reading was off, the window has never closed. */
     private void checkPoll(CheckStart start) {
         pollCheckScheduled = false;
@@ -168,26 +199,45 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     private void startInterval(CheckStart start) {
         Runnable endInterval = () -> {
-            long endBytes = readBytes;
-            monitor.runAfterNextPoll(() -> checkInterval(start, readBytes - endBytes));
+            CheckStart lastPollStart = captureState();
+            monitor.runAfterNextPoll(() -> checkInterval(start, lastPollStart));
         };
         var unused = channel.eventLoop()
                 .schedule(endInterval, getIntervalMs(TcpState.readState(channel)), TimeUnit.MILLISECONDS);
     }
 
     /** The last poll has shown how the client's kernel reacted to all that the router had done before {@code start}. */
-    private void checkInterval(CheckStart start, long lastPollBytes) {
+    private void checkInterval(CheckStart start, CheckStart lastPollStart) {
         checkScheduled = false;
         if (caller.isProvisionallyAbandoned() && isClientReachable()) {
             PendingProof proof = pendingProof;
+            boolean keepsUp = checkLag(hasStayedEmpty(lastPollStart));
+            boolean isProofChecked = proof != null && proof.equals(start.proof());
+            boolean isSlowStream = keepsUp && start.isReading() && readBytes - start.readBytes() < MAX_STREAM_BYTES;
             if (hasStayedEmpty(start)) {
                 withdrawAbandonment();
-            } else if (proof != null && isComplete(proof, start, lastPollBytes)) {
+            } else if (proof != null
+                    && ((isProofChecked && isSlowStream)
+                            || isComplete(proof, start, readBytes - lastPollStart.readBytes()))) {
                 abandonProvisionally(proof.abandonment());
                 finishProof(proof.waiterCount());
+            } else if (isProofChecked && start.isReading()) {
+                hasMissedProof = true;
             }
         }
         startChecks();
+    }
+
+    /** Returns whether the socket is empty, and all input has arrived that the router's own lag may have delayed. */
+    private boolean checkLag(boolean isSocketEmpty) {
+        long nowNs = channel.eventLoop().ticker().nanoTime();
+        if (monitor.hasLagged() || nowNs - lastEmptyNs >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_LAG_MS)) {
+            laggedCloseOffset = getCloseOffset();
+        }
+        if (isSocketEmpty) {
+            lastEmptyNs = nowNs;
+        }
+        return isSocketEmpty && readBytes > laggedCloseOffset;
     }
 
     private boolean isComplete(PendingProof proof, CheckStart start, long lastPollBytes) {
@@ -213,6 +263,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     private void withdrawAbandonment() {
         caller.withdrawAbandonment();
+        hasMissedProof = false;
+        laggedCloseOffset = 0;
         if (hasBacklog || needsProof()) {
             hasBacklog = false;
             finishProof(waiters.size());
@@ -225,6 +277,10 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         waiters.subList(0, waiterCount).clear();
         tasks.forEach(Runnable::run);
         turnTrigger.run();
+    }
+
+    private long getCloseOffset() {
+        return readBytes + getReceiveBufferBytes() + MAX_SEND_BUFFER_BYTES;
     }
 
     private int getReceiveBufferBytes() {

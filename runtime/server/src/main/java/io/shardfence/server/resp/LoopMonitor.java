@@ -11,6 +11,9 @@ final class LoopMonitor {
     /** Below the shortest default timeout of a stock client, which is Jedis's 2 s. */
     static final long MIN_PAUSE_MS = 1_500;
 
+    /** A router that leaves input unread for this long may hide a close that is older than a network's delay. */
+    static final long MIN_LAG_MS = 250;
+
     /** Long enough to accept and read every connection that waited during a pause. */
     private static final int RECOVERY_TICK_COUNT = 40;
 
@@ -19,6 +22,7 @@ final class LoopMonitor {
     private long tickCount;
     private long lastTickNs;
     private long recoveredTickCount;
+    private long lagEndTickCount;
     /** The sum of the pauses before the last tick. */
     private long pausedNs;
     /** The same without the pauses whose input may still be unread. */
@@ -39,6 +43,11 @@ final class LoopMonitor {
     /** Returns whether the input that is read now may have arrived during a pause of the process. */
     boolean wasPaused() {
         return getPausedNs() > recoveredPausedNs;
+    }
+
+    /** As {@link #wasPaused}, for a stall of {@link #MIN_LAG_MS} before the last tick. */
+    boolean hasLagged() {
+        return tickCount < lagEndTickCount;
     }
 
     /** Returns the sum of all pauses, including one that has just ended. */
@@ -80,6 +89,9 @@ final class LoopMonitor {
     private void runTick() {
         long nowNs = executor.ticker().nanoTime();
         tickCount++;
+        if (nowNs - lastTickNs >= TimeUnit.MILLISECONDS.toNanos(MIN_LAG_MS)) {
+            lagEndTickCount = tickCount + RECOVERY_TICK_COUNT;
+        }
         if (sumPausesUntil(nowNs) > pausedNs) {
             pausedNs = sumPausesUntil(nowNs);
             recoveredTickCount = tickCount + RECOVERY_TICK_COUNT;

@@ -93,11 +93,11 @@ final class ReplyQueue {
 
     /**
      * Writes one batch. On a closed channel the write fails, which releases its bytes just the same. If {@code needsProbes},
-     * it withholds some bytes while a further reply is due, as it is if {@code hasUnparsedInput}.
+     * it withholds some bytes while a further reply is due, as it is if {@code expectsCommand}.
      */
-    void writeReadyReplies(boolean needsProbes, boolean hasUnparsedInput) {
+    void writeReadyReplies(boolean needsProbes, boolean expectsCommand) {
         int byteCount = writingBytes < WRITE_BATCH_BYTES ? collectParts() : 0;
-        int probeCount = needsProbes && (hasUnparsedInput || !slots.isEmpty())
+        int probeCount = needsProbes && (expectsCommand || !slots.isEmpty())
                 ? Math.max(MIN_PROBE_COUNT, Math.min(MAX_PROBE_COUNT, slots.size() / COMMANDS_PER_PROBE))
                 : 0;
         if (byteCount > 0) {

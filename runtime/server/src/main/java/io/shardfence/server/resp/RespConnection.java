@@ -310,7 +310,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void writeReplies() {
         long writeCount = replies.getWriteCount();
-        replies.writeReadyReplies(closeDetector.hasBacklog(), !closing && hasUnparsedInput());
+        replies.writeReadyReplies(
+                closeDetector.hasBacklog(), !closing && (hasUnparsedInput() || closeDetector.isStreaming()));
         // The remaining commands may outlast the client's timeout, and only these replies can show that its link is
         // cut.
         if (replies.getWriteCount() != writeCount && !history.hasRecentInput() && !isIdle()) {

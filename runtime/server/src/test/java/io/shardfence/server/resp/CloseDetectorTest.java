@@ -7,6 +7,7 @@ import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each call of sendBytes is one poll. A write of the contended key becomes pending only once it is confirmed. */
@@ -160,6 +161,60 @@ class CloseDetectorTest {
         connection.runLoop(PROOF_MS);
 
         assertThat(connection.readReplies()).isEqualTo(OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "300, false", "2000, false"})
+    void slowStreamIsAProofUnlessTheRouterHasLagged(long stallMs, boolean isProved) {
+        connection.stallLoop(stallMs);
+
+        streamWrites(200);
+
+        assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
+    }
+
+    @Test
+    void slowStreamIsNoProofAfterReadingHasStopped() {
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        other.addBytes(connection.budget.getLimitBytes() / 4);
+        connection.sendBytes(PIPELINE.repeat(7));
+        connection.runLoop(LoopMonitor.MIN_LAG_MS);
+        assertThat(connection.channel.config().isAutoRead()).isFalse();
+        other.addBytes(-connection.budget.getLimitBytes() / 4);
+
+        streamWrites(200);
+
+        assertThat(connection.channel.config().isAutoRead()).isTrue();
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    @Test
+    void streamThatHasMissedAProofKeepsAProbeUntilItEnds() {
+        connection.stallLoop(LoopMonitor.MIN_LAG_MS);
+        StringBuilder output = new StringBuilder();
+        int writeCount = 0;
+        for (; output.isEmpty(); writeCount++) {
+            streamWrites(1);
+            output.append(connection.readReplies());
+        }
+        for (int index = 0; index < 20; index++, writeCount++) {
+            connection.sendBytes(encodeCommand("SET", "key", "v".repeat(20_000)));
+            connection.runLoop(5);
+            output.append(connection.readReplies());
+        }
+        assertThat(output.length()).isBetween(OK.length() * (writeCount - 1), OK.length() * writeCount - 1);
+
+        connection.runLoop(PROOF_MS);
+
+        assertThat(output + connection.readReplies()).isEqualTo(OK.repeat(writeCount));
+    }
+
+    /** Sends 4 MB/s. */
+    private void streamWrites(int count) {
+        for (int index = 0; index < count; index++) {
+            connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(20_000)));
+            connection.runLoop(5);
+        }
     }
 
     private void preventReadingAhead() {
