@@ -9,8 +9,8 @@ import io.shardfence.protocol.wire.StoredDeleteVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -107,7 +107,7 @@ final class DeleteRecords {
     }
 
     /** The shard must own none of {@code chunks}. The records still count toward the budget until their version is dropped. */
-    void discardRecords(Set<Integer> rowVersions, List<ChunkRange> chunks) {
+    void discardRecords(Collection<Integer> rowVersions, List<ChunkRange> chunks) {
         List<Integer> storedVersions =
                 rowVersions.stream().filter(versions::containsKey).toList();
         listRanges(storedVersions, chunks, state.getSpace(), new byte[0])

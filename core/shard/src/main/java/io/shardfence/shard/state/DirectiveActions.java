@@ -190,6 +190,8 @@ public final class DirectiveActions {
                 StoreKeys.encodeId(StoreKeys.ROW, storageId), StoreKeys.encodeId(StoreKeys.ROW, storageId + 1));
         copy.ranges.forEach(range -> state.samples.clear(range.getStart(), range.getEnd()));
         // After a rollback of the donor, a later copy may bring an older row with the key of one of these records.
-        state.deleteRecords.discardRecords(copy.deleteVersions, copy.ranges);
+        // A copy of data directory 5, whose cursor names no change, did not store their versions.
+        state.deleteRecords.discardRecords(
+                copy.cursor.hasLastChange() ? copy.deleteVersions : state.deleteRecords.listVersions(), copy.ranges);
     }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowVersionsTest {
@@ -117,8 +118,9 @@ class RowVersionsTest {
 
     /** After a rollback of the donor the records may be false. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void droppedCopyLeavesNoDeleteRecord(boolean deletesAfterTheScan) {
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void droppedCopyLeavesNoDeleteRecord(boolean deletesAfterTheScan, boolean isOfDataDirectory5) {
+        donor.leadershipId = isOfDataDirectory5 ? 0 : 1;
         setRowVersion(1);
         CopyDirective copy = ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY);
         donor.applyDirective(copy);
@@ -129,6 +131,10 @@ class RowVersionsTest {
         writeAndDelete("key");
         recipient.catchUp(1, donor);
         assertThat(recipient.state.countDeleteRecordsBlocking()).isOne();
+        if (isOfDataDirectory5) {
+            recipient.getCopy(1).deleteVersions.clear();
+            recipient.state.markCheckpointChanged();
+        }
 
         recipient.restoreFromCheckpoint();
         recipient.applyDirective();
