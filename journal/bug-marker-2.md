@@ -6,15 +6,16 @@
 
 **Why one proof had to be weaker.** Without output, such a stream looks exactly like the backlog of a closed socket on a link of that speed. But the router answers only for the delay that it has caused itself; the link's is [wire-1](bug-wire-1.md).
 
-**Fix.** An empty socket and less than 128 KiB in an interval is a proof, unless the router has lagged for 250 ms. After such a lag only the other proofs count, until all input that it may have delayed has arrived.
+**Fix.** An empty socket and less than 128 KiB in an interval is a proof, and so are ten checks that find it empty, unless the router has lagged for 250 ms. After such a lag only the other proofs count, until all input that it may have delayed has arrived.
 A stream that has missed a proof then always has withheld bytes.
 
 | Option | Why not |
 |---|---|
 | Accept 0.5 s of reading as a proof | A leader refuses an unconfirmed write sooner if others wait, and each retry needs a new proof. |
+| Only the limit of 128 KiB | At 21 MB/s, 6 to 45 of 4,500 writes still failed. |
 | Always withhold bytes behind a backlog | Every blocking write of 16 KiB would take 10 ms longer. |
 
-**Cost.** The script has no error, and a median of 26 ms, against 3 ms in 0.5.0. On a link below 100 Mbit/s, a lag under 250 ms now counts as the network's delay.
-After a longer lag, or above 13 MB/s, a stream's first conflicting writes can still fail.
+**Cost.** The script has no error, and a median of 26 ms, against 3 ms in 0.5.0. On a link below about 300 Mbit/s, a lag under 250 ms now counts as the network's delay.
+After a longer lag, a stream's first conflicting writes can still fail. On a machine with a load of 60, one of three runs at 21 to 40 MB/s had 19 errors, presumably for that reason.
 
 **Tests.** Those of streams in `CloseDetectorTest`.

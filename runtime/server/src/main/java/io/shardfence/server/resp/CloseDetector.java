@@ -41,6 +41,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     static final long MIN_INTERVAL_MS = 10;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
+    /** A faster stream is a proof once this many checks have found the socket empty. */
+    private static final int FAST_STREAM_CHECK_COUNT = 10;
 
     private final Channel channel;
     private final LoopMonitor monitor;
@@ -55,6 +57,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private long readBytes;
     private long pollStartBytes;
     private long suspicionCount;
+    /** The checks of the pending proof at which the router had kept up. */
+    private int keptUpCheckCount;
     /** The receive window may have been closed since the socket last stayed empty. */
     private boolean hasBacklog;
 
@@ -148,6 +152,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         if (pendingProof == null && needsProof()) {
             pendingProof =
                     new PendingProof(abandonments.get(), waiters.size(), getCloseOffset(), replies.getWriteCount());
+            keptUpCheckCount = 0;
             replies.writeProbe();
         }
         CheckStart start = captureState();
@@ -213,12 +218,15 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             PendingProof proof = pendingProof;
             boolean keepsUp = checkLag(hasStayedEmpty(lastPollStart));
             boolean isProofChecked = proof != null && proof.equals(start.proof());
-            boolean isSlowStream = keepsUp && start.isReading() && readBytes - start.readBytes() < MAX_STREAM_BYTES;
+            boolean isLiveStream = isProofChecked
+                    && keepsUp
+                    && start.isReading()
+                    && (readBytes - start.readBytes() < MAX_STREAM_BYTES
+                            || ++keptUpCheckCount >= FAST_STREAM_CHECK_COUNT);
             if (hasStayedEmpty(start)) {
                 withdrawAbandonment();
             } else if (proof != null
-                    && ((isProofChecked && isSlowStream)
-                            || isComplete(proof, start, readBytes - lastPollStart.readBytes()))) {
+                    && (isLiveStream || isComplete(proof, start, readBytes - lastPollStart.readBytes()))) {
                 abandonProvisionally(proof.abandonment());
                 finishProof(proof.waiterCount());
             } else if (isProofChecked && start.isReading()) {

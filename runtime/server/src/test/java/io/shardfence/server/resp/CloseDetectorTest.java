@@ -173,6 +173,19 @@ class CloseDetectorTest {
         assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "300, false"})
+    void fastStreamIsAProofAfterTenChecksUnlessTheRouterHasLagged(long stallMs, boolean isProved) {
+        connection.stallLoop(stallMs);
+
+        for (int index = 0; index < 50; index++) {
+            connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(70_000)));
+            connection.runLoop(3);
+        }
+
+        assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
+    }
+
     @Test
     void slowStreamIsNoProofAfterReadingHasStopped() {
         MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
