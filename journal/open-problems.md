@@ -15,7 +15,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 | Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. [No fix](bug-audit-10.md) was found that keeps promise 8. |
 | history-3 | By reading: a late replica can still [win after a restore](bug-history-3.md) if its group had 64 restarts beside an absent member between two volume snapshots. |
 | founder-1 | A founder that missed a new cluster's first start [counts as an empty disk](bug-founder-1.md) until it has caught up. |
-| upgrade-1 | A lost placement of 0.5.0 is [missed](bug-upgrade-1.md) if the coordinators reach its version before a server's first heartbeat. |
 | operator-10 | A founder that dies within milliseconds of its group's formation still leaves it [waiting](bug-operator-10.md). |
 | nights-4 | A restore that may not write to the repository [cannot pin its backup](bug-nights-4.md), and warns. Two clones of one cluster that restore one backup at once share a pin. |
 | audit-2 | `can-restart` misses a link between followers for about a second after it is cut. |

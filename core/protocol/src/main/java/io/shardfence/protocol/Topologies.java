@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.DiskSize;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -44,9 +45,29 @@ public final class Topologies {
     public static boolean canReplace(CoordinatorHeartbeat heartbeat, Topology known) {
         Topology offered = heartbeat.getTopology();
         return offered.getVersion() > known.getVersion()
+                && !isLostPlacement(getLegacyPlacement(known), offered)
                 && isSameCreation(getCreationId(offered), getCreationId(known))
                 && (offered.getPlacementDecision().equals(known.getPlacementDecision())
                         || Decisions.includes(heartbeat.getDecisionsList(), known.getPlacementDecision()));
+    }
+
+    /** Returns that of the last version of data directory 5 or earlier in the history of {@code topology}, or the default. */
+    public static LegacyPlacement getLegacyPlacement(Topology topology) {
+        return topology.getLeadershipId() != 0 || topology.getVersion() == 0
+                ? topology.getLegacyPlacement()
+                : LegacyPlacement.newBuilder()
+                        .setVersion(topology.getVersion())
+                        .setHash(hashPlacement(topology))
+                        .build();
+    }
+
+    /** Returns whether {@code placement} differs from the legacy placement of {@code current}, and is not older. */
+    public static boolean isLostPlacement(LegacyPlacement placement, Topology current) {
+        if (placement.getVersion() == 0) {
+            return false;
+        }
+        LegacyPlacement last = getLegacyPlacement(current);
+        return placement.getVersion() >= last.getVersion() && placement.getHash() != last.getHash();
     }
 
     /** Includes coordinators that are leaving, because they may still lead. */
@@ -155,7 +176,7 @@ public final class Topologies {
     }
 
     /** Returns a hash of what {@link #haveSamePlacement} compares, which is the same in every process. */
-    public static int hashPlacement(Topology topology) {
+    private static int hashPlacement(Topology topology) {
         CRC32C checksum = new CRC32C();
         checksum.update((topology.getChunkCount() + " " + listNodeSets(topology)).getBytes(StandardCharsets.US_ASCII));
         return (int) checksum.getValue();

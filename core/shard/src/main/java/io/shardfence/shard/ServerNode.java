@@ -72,7 +72,6 @@ public final class ServerNode implements Endpoint {
     private final RetainedShards retainedShards;
     private Consumer<Topology> topologyListener = topology -> {};
     private List<Integer> savedCoordinators = List.of();
-    private int placementHash;
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
@@ -405,7 +404,6 @@ public final class ServerNode implements Endpoint {
         network.setCreationId(Topologies.getCreationId(getTopology()));
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
-        placementHash = Topologies.hashPlacement(getTopology());
         raftHost.setPausedRebuilds(
                 Topologies.listPausedRebuilds(getTopology(), server.env().nodeId()));
     }
@@ -465,7 +463,7 @@ public final class ServerNode implements Endpoint {
                         .setTopologyLeadershipId(getTopology().getLeadershipId())
                         .setPlacementDecision(getTopology().getPlacementDecision())
                         .addAllSavedCoordinators(savedCoordinators)
-                        .setPlacementHash(placementHash)
+                        .setLegacyPlacement(Topologies.getLegacyPlacement(getTopology()))
                         .setDisk(describeDisk())
                         .setTransferLimit(transferControl.describeLimit())
                         .addAllWaitingReplicas(raftHost.getWaitingReplicas())

@@ -55,11 +55,7 @@ final class RollbackDetector {
                 && !decision.equals(topology.getPlacementDecision())
                 && !context.state().decisions.contains(decision)) {
             markRollback(MarkRollback.newBuilder().setServer(node).setDecision(decision));
-        } else if (heartbeat.getTopologyVersion() > topology.getVersion()
-                && heartbeat.hasPlacementHash()
-                && decision.getIndex() == 0
-                && heartbeat.getPlacementHash() != Topologies.hashPlacement(topology)) {
-            // The lost placement is of data directory 5 or earlier, which named no decision.
+        } else if (Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), topology)) {
             markRollback(MarkRollback.newBuilder().setServer(node));
         } else if (heartbeat.getTopologyVersion() > topology.getVersion()
                 || (isServer

@@ -178,7 +178,7 @@ public final class ClusterState implements CoordinatorView {
         Topology topology = getTopology();
         ActionResult result = rolledBack && changesPlacement(action) ? ActionResult.of(false) : dispatchAction(action);
         if (getTopology().getVersion() != topology.getVersion() || (action.hasInitialize() && result.accepted())) {
-            membership.setLeadershipId(decisions.getLeadershipId());
+            membership.setLeadershipId(decisions.getLeadershipId(), topology);
         }
         if (!Topologies.haveSamePlacement(topology, getTopology())) {
             membership.setPlacementDecision(decisions.recordDecision());

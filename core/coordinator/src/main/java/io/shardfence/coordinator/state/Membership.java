@@ -199,11 +199,14 @@ public final class Membership {
     }
 
     /** Completes the version that the present action has published. */
-    void setLeadershipId(long leadershipId) {
-        topology = topology.toBuilder()
-                .setLeadershipId(leadershipId)
-                .setCreationId(topology.getVersion() == 1 ? leadershipId : topology.getCreationId())
-                .build();
+    void setLeadershipId(long leadershipId, Topology previous) {
+        Topology.Builder next = topology.toBuilder().setLeadershipId(leadershipId);
+        if (topology.getVersion() == 1) {
+            next.setCreationId(leadershipId);
+        } else if (leadershipId != 0 && previous.getLeadershipId() == 0) {
+            next.setLegacyPlacement(Topologies.getLegacyPlacement(previous));
+        }
+        topology = next.build();
     }
 
     /** As {@link #setLeadershipId}. */

@@ -96,27 +96,18 @@ class RollbackDetectorTest {
         assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
     }
 
-    /** Such a topology names no decision. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lostTopologyOfDataDirectory5IsARollbackIfItsPlacementDiffers(boolean addsNode) {
-        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
-        cluster.shards.silentShards.addAll(List.of(0, 1));
-        cluster.shards.heartbeatEditor = (topology, heartbeat) ->
-                heartbeat.clearPlacementDecision().setPlacementHash(Topologies.hashPlacement(topology));
-        cluster.runSuccessfully(
-                addsNode
-                        ? Commands.createNodeChange(
-                                "add",
-                                ChangeNodeCommand.newBuilder().setNode(Specs.createNode(99, NodeRole.NODE_ROLE_SERVER)))
-                        : Commands.createMaintenance("begin", "node-4", 60_000));
-        cluster.scheduler.runFor(1_000);
+    /** Such a topology names no decision, and the coordinators have already reached its version. */
+    @Test
+    void lostPlacementOfDataDirectory5IsARollback() {
+        cluster.runSuccessfully(Commands.createMaintenance("begin", "node-4", 60_000));
+        cluster.shards.heartbeatEditor = (topology, heartbeat) -> heartbeat
+                .clearPlacementDecision()
+                .setLegacyPlacement(Topologies.getLegacyPlacement(
+                        topology.toBuilder().clearLeadershipId().build()));
 
-        cluster.restartCoordinators(oldDisks);
         cluster.scheduler.runFor(10_000);
 
-        assertThat(cluster.getStatus().getIdleReason().equals(ClusterState.ROLLBACK_REASON))
-                .isEqualTo(addsNode);
+        assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
     }
 
     @Test

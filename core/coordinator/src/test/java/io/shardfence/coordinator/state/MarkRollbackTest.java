@@ -1,5 +1,10 @@
 package io.shardfence.coordinator.state;
 
+import java.util.List;
+import io.shardfence.protocol.wire.UpdateTopology;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.CoordinatorHeartbeat;
+import io.shardfence.protocol.Topologies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
@@ -42,6 +47,36 @@ class MarkRollbackTest {
             assertThat(history.contains(Decisions.createLegacy(41))).isTrue();
             assertThat(history.contains(Decisions.createLegacy(42))).isFalse();
         }
+    }
+
+    @Test
+    void topologyOfDataDirectory5IsLostOnlyIfItIsNotOlderAndItsPlacementDiffers() {
+        Topology older = script.state.getTopology().toBuilder().removeNodes(0).build();
+        Topology legacy = publishTopology();
+        Topology later = legacy.toBuilder().setVersion(legacy.getVersion() + 1).build();
+        Topology lost = later.toBuilder().removeNodes(0).build();
+        Topology upgradedLost = lost.toBuilder()
+                .setVersion(lost.getVersion() + 1)
+                .setLeadershipId(3L << 32)
+                .setLegacyPlacement(Topologies.getLegacyPlacement(lost))
+                .build();
+        assertThat(Topologies.isLostPlacement(Topologies.getLegacyPlacement(lost), legacy)).isTrue();
+        assertThat(Topologies.isLostPlacement(Topologies.getLegacyPlacement(later), legacy)).isFalse();
+
+        script.state.decisions.beginEntry(10, 2, 2L << 32);
+        publishTopology();
+        CoordinatorHeartbeat offer = CoordinatorHeartbeat.newBuilder().setTopology(publishTopology()).build();
+
+        assertThat(List.of(older, legacy, later)).allMatch(known -> Topologies.canReplace(offer, known));
+        assertThat(List.of(lost, upgradedLost)).noneMatch(known -> Topologies.canReplace(offer, known));
+    }
+
+    /** Skips ten versions. */
+    private Topology publishTopology() {
+        long version = script.state.getTopology().getVersion();
+        script.applyAction(CoordinatorAction.newBuilder()
+                .setUpdateTopology(UpdateTopology.newBuilder().setExpectedVersion(version).setLostVersion(version + 10)));
+        return script.state.getTopology();
     }
 
     private void markRollback(Decision decision) {
