@@ -11,6 +11,8 @@
 **No fix keeps promise 8.** Take a stop with no committed move in flight, while no server is reachable. Promise 8 requires its OK, since only the coordinators are involved, so the stop is on their disks alone.
 Now put back their disks from just before it. Every disk and every message is as in a run in which the stop was never sent, and there promise 8 requires the moves to go on. So they go on in both.
 A witness among the servers would make each stop wait for servers, and would only raise the number of disks whose rollback hides it. One old disk cannot cause this, so promise 9 holds.
-`start --stop-id` detects it afterwards, because the stop is unknown. This is by reasoning, not by a run.
+`start --stop-id` detects it afterwards, because the stop is unknown. The impossibility is by reasoning.
 
 **Tests.** `RollbackDetectorTest.electionsAndDecisionsBeforeTheFirstReportDoNotHideARollback` and `lostStopThatShardsHaveSeenIsARollback`, and the races `decisions-are-counted` and `repeated-term-passes`.
+
+**Expected to fail.** `RollbackDetectorTest.lostStopThatNoShardHasSeenIsARollback`.

@@ -8,3 +8,4 @@
 - **What remains.** Suspicions come from heartbeats, so a cut is not seen for about its first second. The documentation now says so. A probe of each link would need new Raft messages.
 - **Cost.** A server that could have resumed by its shutdown token is refused too, until the link works.
 - **Tests.** `GroupConditionTest.usableVoterMayRestartOnlyWithLinksToAQuorumOfTheOthers`, `StatusTruthTest.leaderMayNotRestartWhileItsFollowersCannotReachEachOther`.
+- **Expected to fail.** `StatusTruthTest.followerMayNotRestartJustAfterItsLinkToTheOtherIsCut`.

@@ -31,3 +31,5 @@ and acknowledged a stop alone. It now waits like any other. And `recover --trust
 **Cost.** A single coordinator restarts 1.5 s later. It waits while too many servers are down, and the second coordinator votes up to a heartbeat later. If it restarts after `node add` of a coordinator, it waits for that node, or for `recover --trust-disks`.
 
 **Test.** `SoleCoordinatorTest`, and the races of `GrownGroupHasNoSoleVoter`.
+
+**Expected to fail.** `SoleCoordinatorTest.diskFromBeforeTheGrowthDoesNotElectItselfBesideAnOutdatedServer`.

@@ -21,3 +21,5 @@ A wiped server has no stored topology, and still joins empty.
 **Cost.** Until such a shard's replicas change, a founder's disk from before `shard add` counts as old instead of empty. Beside a second wrong disk, which promise 9 excludes, it can then lose writes where it waited before.
 
 **Test.** `LostFounderTest.shardSurvivesAnEmptyDiskBeforeTheFounderReturns`, also with a wiped founder, which must wait.
+
+**Expected to fail.** `FirstStartTest.shardSurvivesAnEmptyDiskBeforeTheFounderFirstStarts`.

@@ -13,6 +13,9 @@ The others took its state, and lost a stop and an abort that they had acknowledg
 | Refuse a log whose window has passed the own branch | An ordinary replica that was away for 64 branches could never rejoin. |
 | **One branch for each start** | Chosen. Later elections beside an absent member also take one commit less. |
 
-**Remainder.** By reading, 64 restarts in one group beside an absent member, between two snapshots, still fill the window.
+**Remainder.** 64 restarts in one group beside an absent member, between two snapshots, still fill the window. A scripted run with 80 loses an acknowledged command.
+Not tried: applying the table's second option only to votes and recoveries, so that a leader can still bring an ordinary replica back.
 
 **Test.** `DivergenceTest.lateReplicaLosesAfterManyElectionsBesideAnAbsentMember`.
+
+**Expected to fail.** `DivergenceTest.lateReplicaLosesAfterManyRestartsBesideAnAbsentMember`.

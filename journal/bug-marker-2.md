@@ -19,3 +19,5 @@ A stream that has missed a proof then always has withheld bytes.
 After a longer lag, a stream's first conflicting writes can still fail. On a machine with a load of 60, one of three runs at 21 to 40 MB/s had 19 errors, presumably for that reason.
 
 **Tests.** Those of streams in `CloseDetectorTest`.
+
+**Expected to fail.** `CloseDetectorTest.streamAfterALagIsProvedBeforeItsFirstWriteExpires`.

@@ -21,3 +21,5 @@ By reasoning, activating a shard only when no live founder waits would close tha
 **Cost.** One message type. Without `node remove` the shard forms only after the repair timeout.
 
 **Test.** `LostFounderTest`. It replaces `OperatorRecoveryTest`, which expected the wait to outlast `node remove`, and keeps its checks of `status` and of trusted disks.
+
+**Expected to fail.** `FirstStartTest.shardSurvivesAFounderThatDiesBeforeItAnswersOnePeer`.

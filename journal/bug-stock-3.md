@@ -15,3 +15,5 @@
 | Order a position's rows by a hash of the key | It rewrites every stored row. |
 
 **Test.** `RespCommandsTest.scanSkipsTheKeysOfATagThatLackThePrefixOfItsPattern`.
+
+**Expected to fail.** `RespCommandsTest.oneScanCallReadsOnlyAPartOfALargeTag`.

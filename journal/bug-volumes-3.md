@@ -32,3 +32,5 @@ new log. It now refuses such a snapshot until a leader confirms the divergence. 
 **Cost.** Two or three entries more in each recovery message. A replica that restarts in a rebuild answers its peers one round trip later.
 
 **Tests.** `DivergenceTest`, `RandomRestoreRun`, and `trusted-volumes` in `branches.pml`. The model has the choice of the history, but no replica without state.
+
+**Expected to fail.** `DivergenceTest.groupWhoseLatestVolumeIsFromARebuildResumesByItself`.

@@ -43,3 +43,5 @@ sends over 1.6 MB/s without waiting for replies can be disconnected after a paus
 **Replaced** after [late-1](bug-late-1.md) by [proofs of a connection](connection-proofs.md), which detect no stall.
 
 **Tests.** `CloseDetectorTest`, and `AbandonedWriteTest.provisionallyAbandonedWriteIsConfirmedOnlyIfItsCallerStillWaits`.
+
+**Expected to fail.** `CloseDetectorTest.backlogIsNotConfirmedWhileItsRemainderAndItsCloseAreDelayed`.

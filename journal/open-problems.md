@@ -1,7 +1,7 @@
 # Open problems
 
 The README's [known issues](../README.md#known-issues) are the open bugs that have a test. This page has the other known faults, missed targets and regressions.
-Some of them can lose a write or a stop. The figures are those of 0.5.0.
+The figures are those of 0.5.0.
 
 ## Open, without a test that is expected to fail
 
@@ -9,16 +9,6 @@ Some of them can lose a write or a stop. The figures are those of 0.5.0.
 |---|---|
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
 | Copies | By reading: stalls-5 remains if the donor's leaders keep restarting. A simulation of that committed. |
-| core-3 | The old disk of a coordinator that was the only voter still gives a false OK if every server that it hears is [outdated too](bug-core-3.md). |
-| wire-2 | A close behind a backlog is found only on a link that keeps [stated bounds](../docs/guarantees.md#closes-behind-a-backlog), and a half-close only once it arrives. After a stall, a [steady stream](bug-marker-2.md) of contended writes can get errors. |
-| stock-3 | One `SCAN` call reads all rows of a `{tag}` that have the prefix of its pattern, so [a large tag](bug-stock-3.md) can outlast the client's timeout. |
-| Rollback guard | If all coordinators lose a stop that no shard saw, nothing detects it. [No fix](bug-audit-10.md) was found that keeps promise 8. |
-| history-3 | By reading: a late replica can still [win after a restore](bug-history-3.md) if its group had 64 restarts beside an absent member between two volume snapshots. |
-| founder-1 | A founder that missed a new cluster's first start [counts as an empty disk](bug-founder-1.md) until it has caught up. |
-| operator-10 | A founder that dies within milliseconds of its group's formation still leaves it [waiting](bug-operator-10.md). |
-| nights-4 | A restore that may not write to the repository [cannot pin its backup](bug-nights-4.md), and warns. Two clones of one cluster that restore one backup at once share a pin. |
-| audit-2 | `can-restart` misses a link between followers for about a second after it is cut. |
-| Volumes | A volume from a replica's rebuild can leave its restored group waiting for `recover --trust-disks`. |
 
 ## Faults
 

@@ -11,6 +11,7 @@ import io.shardfence.backup.job.RepositoryBackup;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.PendingBackup;
@@ -102,6 +103,12 @@ class BackupAfterRollbackTest {
         Path pins = Files.createFile(Path.of(getRepositoryPath(), "restores"));
         assertThat(cluster.runCli(restore).expectExitCode(3).err()).contains("cannot pin", "is corrupt");
         Files.delete(pins);
+        Path unpinnedCopy = directory.resolve("unpinned");
+        PathUtils.copyDirectory(pins.getParent(), unpinnedCopy);
+        JsonNode unpinnedPrune =
+                cluster.runJson(0, "backup", "prune", "--keep=1", "--repository", unpinnedCopy.toString());
+        KnownBugs.expectFailure(
+                "nights-4", () -> assertThat(unpinnedPrune.get("deleted")).isEmpty());
         cluster.runJson(3, restore);
         flipBit(rowFile);
 

@@ -1,8 +1,8 @@
 package io.shardfence.protocol;
 
-import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.DiskSize;
+import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.PlannedReplicaMove;

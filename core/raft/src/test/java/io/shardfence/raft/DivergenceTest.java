@@ -4,6 +4,7 @@ import static io.shardfence.raft.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,41 @@ class DivergenceTest {
         cluster.waitForEqualStates();
 
         assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
+    }
+
+    @Test
+    void lateReplicaLosesAfterManyRestartsBesideAnAbsentMember() {
+        cluster = TestCluster.createFormed(5, TestCluster.TINY_OPTIONS);
+        List.of(1, 2, 3, 4).forEach(this::copyDisk);
+        GroupHistory history = cluster.getHistory(GROUP);
+        long digest = history.getServedDigest();
+        cluster.crashNode(1);
+        for (int index = 0; index < Limits.MAX_BRANCH_COUNT + 16; index++) {
+            List.of(2, 3, 4, 5).forEach(cluster::crashNode);
+            List.of(2, 3, 4, 5).forEach(cluster::restartNode);
+            cluster.commitCommands(1);
+        }
+        cluster.restartNode(1);
+        cluster.commitCommands(50);
+        cluster.scheduler.runFor(20_000);
+        copyDisk(5);
+        cluster.prepareVolumeRestore(digest);
+        startNodes(1, 2, 3, 4);
+        cluster.commitCommands(1);
+        long acknowledgedDigest = history.getServedDigest();
+        // Only the last assertion may detect the loss.
+        history.allowLossAfter(digest);
+
+        List.of(2, 3).forEach(cluster::crashNode);
+        cluster.scheduler.runFor(2_000);
+        startNodes(5);
+        List.of(2, 3).forEach(cluster::restartNode);
+        cluster.commitCommands(1);
+
+        KnownBugs.expectFailure(
+                "history-3",
+                () -> assertThat(history.includes(history.getServedDigest(), acknowledgedDigest))
+                        .isTrue());
     }
 
     /** No replica has flushed a commit index, and the recovery of each needs the late replica's answer. */
@@ -216,6 +252,17 @@ class DivergenceTest {
         List.of(2, 3).forEach(node -> cluster.getNode(node).host.trustDisks());
         cluster.commitCommands(1);
         cluster.waitForEqualStates();
+    }
+
+    @Test
+    void groupWhoseLatestVolumeIsFromARebuildResumesByItself() {
+        restoreVolumeFromARebuild();
+
+        startNodes(1, 2, 3);
+        cluster.scheduler.runFor(60_000);
+
+        KnownBugs.expectFailure(
+                "volumes-3", () -> assertThat(cluster.findLeader(GROUP)).isNotNull());
     }
 
     /** The digits are the nodes that trust their disks, in that order. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
@@ -82,6 +83,29 @@ class SoleCoordinatorTest {
         simulation.getScheduler().runFor(20_000);
 
         assertThat(founder.getRaftHost().getElectionCount()).isZero();
+    }
+
+    @Test
+    void diskFromBeforeTheGrowthDoesNotElectItselfBesideAnOutdatedServer() {
+        simulation.startCluster();
+        simulation.getScheduler().runFor(20_000);
+        SimulatedNode server = cluster.getNode(2);
+        FakeDisk oldDisk = founder.getDisk().copy();
+        FakeDisk oldServerDisk = server.getDisk().copy();
+        ClusterSpec oldFile = cluster.getClusterFile();
+        addCoordinators();
+        assertThat(countVoters()).isEqualTo(3);
+
+        founder.replaceDisk(oldDisk);
+        server.replaceDisk(oldServerDisk);
+        cluster.getNetwork().isolateNodes(List.of(1, 2));
+        cluster.setClusterFile(oldFile);
+        founder.start();
+        server.start();
+
+        boolean isElected =
+                simulation.getScheduler().runUntil(() -> founder.getRaftHost().getElectionCount() > 0, 20_000);
+        KnownBugs.expectFailure("core-3", () -> assertThat(isElected).isFalse());
     }
 
     @Test

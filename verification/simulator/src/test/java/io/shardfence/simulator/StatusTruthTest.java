@@ -7,6 +7,7 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -75,6 +76,16 @@ class StatusTruthTest {
         cluster.getNetwork().unblockAllLinks();
         cluster.getScheduler().runFor(SETTLING_MS);
         assertThat(checkHealth().getOk()).isTrue();
+    }
+
+    @Test
+    void followerMayNotRestartJustAfterItsLinkToTheOtherIsCut() {
+        int follower = cluster.findCoordinatorLeader().orElseThrow().getId() % 3 + 1;
+        cluster.getNetwork().blockLink(follower, follower % 3 + 1);
+
+        CheckReply check = checkRestart(follower);
+
+        KnownBugs.expectFailure("audit-2", () -> assertThat(check.getOk()).isFalse());
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -16,6 +17,7 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
+import io.shardfence.protocol.wire.StatusReply;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,22 @@ class RollbackDetectorTest {
         cluster.scheduler.runFor(10_000);
 
         assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void lostStopThatNoShardHasSeenIsARollback() {
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
+        cluster.runSuccessfully(Commands.createStop("audit"));
+
+        cluster.restartCoordinators(oldDisks);
+        cluster.scheduler.runFor(10_000);
+
+        StatusReply status = cluster.getStatus();
+        assertThat(status.getHoldsList()).isEmpty();
+        KnownBugs.expectFailure(
+                "audit-10", () -> assertThat(status.getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON));
     }
 
     @Test

@@ -1,20 +1,20 @@
 package io.shardfence.coordinator.state;
 
-import java.util.List;
-import io.shardfence.protocol.wire.UpdateTopology;
-import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.wire.CoordinatorHeartbeat;
-import io.shardfence.protocol.Topologies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.fakes.FakeScheduler;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.Decisions;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.MarkRollback;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.UpdateTopology;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MarkRollbackTest {
@@ -60,12 +60,15 @@ class MarkRollbackTest {
                 .setLeadershipId(3L << 32)
                 .setLegacyPlacement(Topologies.getLegacyPlacement(lost))
                 .build();
-        assertThat(Topologies.isLostPlacement(Topologies.getLegacyPlacement(lost), legacy)).isTrue();
-        assertThat(Topologies.isLostPlacement(Topologies.getLegacyPlacement(later), legacy)).isFalse();
+        assertThat(Topologies.isLostPlacement(Topologies.getLegacyPlacement(lost), legacy))
+                .isTrue();
+        assertThat(Topologies.isLostPlacement(Topologies.getLegacyPlacement(later), legacy))
+                .isFalse();
 
         script.state.decisions.beginEntry(10, 2, 2L << 32);
         publishTopology();
-        CoordinatorHeartbeat offer = CoordinatorHeartbeat.newBuilder().setTopology(publishTopology()).build();
+        CoordinatorHeartbeat offer =
+                CoordinatorHeartbeat.newBuilder().setTopology(publishTopology()).build();
 
         assertThat(List.of(older, legacy, later)).allMatch(known -> Topologies.canReplace(offer, known));
         assertThat(List.of(lost, upgradedLost)).noneMatch(known -> Topologies.canReplace(offer, known));
@@ -75,7 +78,8 @@ class MarkRollbackTest {
     private Topology publishTopology() {
         long version = script.state.getTopology().getVersion();
         script.applyAction(CoordinatorAction.newBuilder()
-                .setUpdateTopology(UpdateTopology.newBuilder().setExpectedVersion(version).setLostVersion(version + 10)));
+                .setUpdateTopology(
+                        UpdateTopology.newBuilder().setExpectedVersion(version).setLostVersion(version + 10)));
         return script.state.getTopology();
     }
 

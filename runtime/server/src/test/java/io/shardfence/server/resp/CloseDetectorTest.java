@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,19 @@ class CloseDetectorTest {
 
         assertThat(connection.readReplies()).isEqualTo(OK.repeat(2 * COMMAND_COUNT));
         assertThat(keyspace.firstAbandonmentTime).isZero();
+    }
+
+    /** The client has closed before the first poll, and another has then written the key. */
+    @Test
+    void backlogIsNotConfirmedWhileItsRemainderAndItsCloseAreDelayed() {
+        connection.sendBytes(PIPELINE);
+        assertThat(keyspace.getPendingCount()).isZero();
+
+        connection.runLoop(PROOF_MS);
+        int confirmedCount = keyspace.getPendingCount();
+        connection.sendLastBytes(PIPELINE);
+
+        KnownBugs.expectFailure("wire-2", () -> assertThat(confirmedCount).isZero());
     }
 
     @Test
@@ -184,6 +198,17 @@ class CloseDetectorTest {
         }
 
         assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
+    }
+
+    @Test
+    void streamAfterALagIsProvedBeforeItsFirstWriteExpires() {
+        connection.stallLoop(LoopMonitor.MIN_LAG_MS);
+
+        // 1.8 s, the timeout of a write.
+        streamWrites(360);
+
+        KnownBugs.expectFailure(
+                "marker-2", () -> assertThat(keyspace.getPendingCount()).isPositive());
     }
 
     @Test

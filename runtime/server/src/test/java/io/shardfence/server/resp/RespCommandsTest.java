@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult.Status;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,6 +170,28 @@ class RespCommandsTest {
 
         assertThat(scanAllKeys(pattern, 10)).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(connection.keyspace.scannedCount).isLessThan(pattern.contains("[") ? 6_000 : 200);
+    }
+
+    @Test
+    void oneScanCallReadsOnlyAPartOfALargeTag() {
+        int rowCount = 5_000;
+        for (int index = 0; index < rowCount; index++) {
+            connection.keyspace.addRow("{tag}" + index);
+        }
+
+        List<Integer> scannedCounts = new ArrayList<>();
+        String cursor = "0";
+        do {
+            connection.keyspace.scannedCount = 0;
+            cursor = connection
+                    .exchangeBytes("SCAN " + cursor + " MATCH *absent COUNT 10\n")
+                    .lines()
+                    .toList()
+                    .get(2);
+            scannedCounts.add(connection.keyspace.scannedCount);
+        } while (!cursor.equals("0"));
+
+        KnownBugs.expectFailure("stock-3", () -> assertThat(scannedCounts).allMatch(count -> count < rowCount / 2));
     }
 
     @Test
