@@ -218,3 +218,27 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 | `SystemdUnitTest` also starts a server | **Follows the product,** whose only coordinator now waits for witnesses. The assertions are the same. |
 | `BackupOperationLogTest` expects a removed node's 409 after 90 s | **Follows the fix,** and adds two checks. |
 | `StatusTruthTest` refuses a follower's restart, and `RespHalfCloseTest` requires the replies over TLS 1.3 | **Stricter.** Both had expected a bug. |
+
+## The last fixes of 0.6.0
+
+**Method.** A model reviewing the tests, which wrote none of the changes, read the diff of every test, fake, model and regression case from 32debd36 to 10614025. It ran the tests that it restored. The other verdicts are reasoning from the diffs.
+
+**Result.** No safety check or liveness timeout was relaxed. [One fix](bug-consensus-8.md#the-remainder) gives up availability, and four checks follow it.
+
+| Change | Verdict |
+|---|---|
+| `KeptStoresTest.uncommittedEntriesOfKeptStores…` expects a wait for `recover --trust-disks` | **Follows the fix.** The disks equal those of a lost write. New cases require that no operator is needed if one crashed peer has the last entry, or if the peers are current. |
+| `GroupResumes` excepts that wait | **Follows the fix.** The exception needs an unproved peer, and `kept-log-is-floor` still violates the property. The two safety properties are stricter. |
+| The simulator's operator moves `damaged/` away | **Weaker, and restored.** It acted on the product's own report, so it also ended a wrong wait. It now also requires an unrecovered peer. With a planted bug that ignores current peers, seed 581 passed before and fails now. No seed runs the documented remedy. |
+| `StoreReplacementTest.damagedLogIsKept…` kills the damaged server first | **Follows the fix,** with the same assertions. A new case runs the wait and its remedy on real processes, which nothing did after the cases `consensus-8` and `damage-2` were deleted. |
+| `LostFounderTest.shardSurvives…` starts the wiped peer 5 s after the founder | **Another timing than the one that failed, and restored.** Both pass. |
+| Ten cases of `ReadAheadTest` gave way to `CloseDetectorTest` | **A replaced mechanism; weaker, and restored.** The RESP unit tests passed without the abandonment when reading stops, and without that after a late reply. Each now has a case that fails without it. |
+| `AbandonedWriteTest` no longer counts the attempts on the wire | **Follows the fix,** which resends a refused write. The next write must still survive. |
+| `RollbackDetectorTest.lostPlacementOfDataDirectory5…` edits a heartbeat, and no longer restores disks | **Follows the fix; slightly weaker.** Only `MarkRollbackTest` still checks that a lost version with the same placement is no rollback, and only on the predicate. |
+| `ShardRulesTest`, `ShardHistoryTest`, `StalledServerTest`, `StagedCopyTest`, `FullDiskTest`, the torn tails of `SegmentedLogStoreTest` | **Stricter.** The first three had expected a bug. |
+| `SyncOrderTest`, `CopySenderTest`, `RowVersionsTest`, the fakes, the other models | **As strict.** They follow new fields and files. |
+| The cases `clone-1`, `nights-4` and `nights-5` were deleted | `BackupAfterRollbackTest` runs the last two on real processes. `DuplicateNodeTest` has real sockets, but no node process. |
+
+**One damaged log alone** still needs no operator, beside running peers or after a clean shutdown of all nodes (`CoordinatorShutdownTest.clusterResumesWithOneLog…`). A power cut that damages one log can need one, and so can, by reading, coordinators that stopped without tokens.
+
+The new cases for a file's owner in `DurableFilesTest` and `CatalogTest` can fail only when run as root.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damages the files that all replicas of a node share. */
 class StoreReplacementTest {
     private static final int ROW_COUNT = 200;
+    private static final int TRUNCATED_SEGMENT_BYTES = 10_000;
 
     @RegisterExtension
     final TestCluster cluster =
@@ -62,6 +65,32 @@ class StoreReplacementTest {
         assertThat(keptSegment).content(ISO_8859_1).contains(rows.get("key7"));
         List.of("server-1", "server-3").forEach(cluster.getLocalCluster()::startNode);
         TestCluster.waitUntil("the damaged log is deleted", () -> !Files.exists(keptSegment));
+        assertAllReplicasAreWhole();
+    }
+
+    @Test
+    void truncatedLogBesideKilledPeersWaitsForTrustAndLosesNoRow() throws Exception {
+        TestRows.writeRows(cluster, rows);
+        waitUntilHealthy();
+        List<String> servers = List.of("server-1", "server-2", "server-3");
+        servers.forEach(cluster::killNode);
+        Path segment = cluster.findLargestFile("server-2", "log", ".log");
+        try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+            channel.truncate(TRUNCATED_SEGMENT_BYTES);
+        }
+
+        servers.forEach(cluster.getLocalCluster()::startNode);
+
+        TestCluster.waitUntil(
+                "both replicas of server-2 wait for their damaged log",
+                () -> cluster.getAdmin().getStatus().getWaitingGroupsList().stream()
+                                .filter(group -> group.getRemedy().contains("may hold later entries"))
+                                .count()
+                        == 2);
+        // It is refused while a peer is silent, as on a loaded machine.
+        TestCluster.waitUntil(
+                "the disks are trusted",
+                () -> cluster.runCli("recover", "--trust-disks").exitCode() == 0);
         assertAllReplicasAreWhole();
     }
 

@@ -12,8 +12,10 @@ import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that find their stores damaged at a start, and keep them beside empty ones. */
@@ -159,8 +161,24 @@ class KeptStoresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void keptLogIsNoFloorBesideCurrentDisks(boolean peersShutDown) {
+    @ValueSource(ints = {1, 2, 3})
+    void keptStoresBesideCrashedPeersNeedNoTrustIfOnePeerHasTheirLastEntry(int damagedNode) {
+        cluster.isolateNodes(3);
+        cluster.commitCommands(1);
+        List.of(1, 2, 3).forEach(cluster::crashNode);
+        cluster.network.unblockAllLinks();
+
+        damageStores(damagedNode);
+        Stream.of(1, 2, 3).filter(node -> node != damagedNode).forEach(cluster::restartNode);
+
+        expectProgress();
+        cluster.waitUntil(() -> cluster.getNode(damagedNode).disk.getKeptDisk() == null);
+        assertThat(cluster.getNode(damagedNode).disk.getArchivedDisk()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void keptLogIsNoFloorBesideCurrentDisks(boolean peersShutDown, boolean isLogEndReadable) {
         writeUncommittedEntry();
         if (peersShutDown) {
             List.of(2, 3).forEach(cluster::sealNode);
@@ -168,7 +186,9 @@ class KeptStoresTest {
             List.of(2, 3).forEach(cluster::redeemTokens);
         }
 
-        cluster.getNode(1).disk.corruptLogEnd();
+        if (!isLogEndReadable) {
+            cluster.getNode(1).disk.corruptLogEnd();
+        }
         damageStores(1);
 
         expectProgress();

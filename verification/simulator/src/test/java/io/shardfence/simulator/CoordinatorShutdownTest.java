@@ -13,6 +13,7 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
+import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +117,20 @@ class CoordinatorShutdownTest {
 
         startNodes(1, 2, 3, 4, 5, 6);
 
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+    }
+
+    /** The damaged log is the only fault, so the tokens of its peers must make an operator unnecessary. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void clusterResumesWithOneLogWhoseEndIsUnreadable(int damagedNode) {
+        SimulatedNode node = cluster.getNode(damagedNode);
+        node.getDisk().corruptLogEnd();
+        node.replaceDisk(node.getDisk().moveStoresAside());
+
+        startNodes(1, 2, 3, 4, 5, 6);
+
+        simulation.waitUntil(node + " has recovered", () -> node.isRecovered(cluster.getTopology()));
         simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
     }
 

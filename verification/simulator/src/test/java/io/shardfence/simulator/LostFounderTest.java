@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A founder of shard 4 dies before the shard has formed. */
@@ -68,8 +69,8 @@ class LostFounderTest {
 
     /** A founder with a wiped disk may have committed entries, so it and the peer are two wrong disks. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shardSurvivesAnEmptyDiskBeforeTheFounderReturns(boolean wipesFounder) {
+    @CsvSource({"false, 0", "false, 5000", "true, 5000"})
+    void shardSurvivesAnEmptyDiskBeforeTheFounderReturns(boolean wipesFounder, long peerDelayMs) {
         runCommand(Command.newBuilder()
                 .setId("timeout")
                 .setUpdateSettings(Settings.newBuilder().setRepairTimeoutMs(20_000)));
@@ -81,8 +82,11 @@ class LostFounderTest {
         if (wipesFounder) {
             founder.replaceDisk(new FakeDisk(simulation.getScheduler()));
         }
+        if (peerDelayMs == 0) {
+            peer.start();
+        }
         founder.reinstate();
-        simulation.getScheduler().runFor(5_000);
+        simulation.getScheduler().runFor(peerDelayMs);
         peer.start();
         simulation.getScheduler().runFor(60_000);
 

@@ -109,6 +109,29 @@ class CloseDetectorTest {
     }
 
     @Test
+    void connectionThatStopsReadingIsAbandonedAlthoughNoPollHadABacklog() {
+        while (connection.channel.config().isAutoRead()) {
+            assertThat(keyspace.abandonmentCount).isZero();
+            connection.sendBytes(WRITE.repeat(CloseDetector.MIN_BACKLOG_BYTES / 2 / WRITE.length()));
+        }
+
+        assertThat(keyspace.abandonmentCount).isOne();
+    }
+
+    /** Only the acknowledgment of that reply can show that the link would deliver a close. */
+    @Test
+    void lateReplyAbandonsTheCommandsBehindIt() {
+        connection.sendBytes("GET key\n" + WRITE);
+        connection.runLoop(200);
+        assertThat(keyspace.abandonmentCount).isZero();
+
+        keyspace.completeOneOperation();
+        connection.runLoop(1);
+
+        assertThat(keyspace.abandonmentCount).isOne();
+    }
+
+    @Test
     void earlierReplyIsNoProofForALaterWrite() {
         preventReadingAhead();
         // The writes wait for the GET, which stands for an operation on a shard without a quorum.

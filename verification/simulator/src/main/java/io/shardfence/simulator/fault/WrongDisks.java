@@ -155,7 +155,8 @@ final class WrongDisks {
             return;
         }
         boolean isBlocked = node.isRunning()
-                && node.getRaftHost().getWaitingReplicas().stream().anyMatch(WaitingReplica::getBlockedByKeptLog);
+                && node.getRaftHost().getWaitingReplicas().stream()
+                        .anyMatch(waiting -> waiting.getBlockedByKeptLog() && hasUnrecoveredPeer(node, waiting));
         if (wasBlocked && isBlocked) {
             cluster.getTimeline().addLine(() -> "the operator moves the kept stores of " + node + " away");
             disk.releaseKeptDisk();
@@ -164,5 +165,15 @@ final class WrongDisks {
         } else {
             cluster.getScheduler().schedule(OPERATOR_INTERVAL_MS, () -> superviseKeptStores(node, disk, isBlocked));
         }
+    }
+
+    /** A wait beside peers that have all recovered is a bug, so it gets no operator and fails the liveness check. */
+    private boolean hasUnrecoveredPeer(SimulatedNode node, WaitingReplica waiting) {
+        return cluster.getAllNodes().stream()
+                .filter(peer -> peer.getId() != node.getId())
+                .anyMatch(peer -> peer.isRunning()
+                        ? peer.getRaftHost().getWaitingReplicas().stream()
+                                .anyMatch(replica -> replica.getGroup() == waiting.getGroup())
+                        : waiting.getDisksList().stream().anyMatch(disk -> disk.getNode() == peer.getId()));
     }
 }
