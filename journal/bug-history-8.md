@@ -12,10 +12,11 @@ connections when it learns its own, before it opens a replica. All clusters from
 |---|---|
 | The first leader of every group begins a branch | It protects the rows, but the old server's heartbeat still ends all moves. |
 | The id in every message | Bytes and a copy on the write path, for what a connection can check once. |
-| Coordinators compare it from their first entry | Coordinators that all lost their disks would refuse every server. The manual promises that they log the rollback, and that the cluster can still be backed up. They wait until a shard of their own has formed. |
+| Coordinators compare it with servers from their first entry | Coordinators that all lost their disks would refuse every server. The manual promises that they log the rollback, and that the cluster can still be backed up. They wait until a shard of their own has formed. |
 
 **What remains.** The refused node counts as down until the operator empties it. The finder's script also crashes a second replica, so it now ends with a shard that waits, instead of with lost rows.
 An old server that runs *while* the cluster is created can be heard before a shard forms. The new, empty cluster then logs the rollback, and must be created once more. A client does not compare the id.
+After all coordinators were bootstrapped again, a server that is emptied takes their id, and its peers refuse it. A tester found [three more gaps](bug-origin-1.md).
 
 **Cost.** 8 bytes in a handshake, and one flush on each coordinator. No model was changed, because a refused node is a silent one.
 

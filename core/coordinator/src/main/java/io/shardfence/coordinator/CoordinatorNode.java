@@ -35,7 +35,6 @@ import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
-import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
@@ -335,25 +334,14 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void setTopology(Topology applied) {
-        if (getEnforcedCreationId(applied) != getEnforcedCreationId(topology)) {
-            network.setCreationId(getEnforcedCreationId(applied));
+        network.setCreationIds(Topologies.getCreationIds(applied, env.nodeId()));
+        if (topology.getVersion() == 0 || Topologies.hasFormedShard(applied) != Topologies.hasFormedShard(topology)) {
             // After a restart the id must be known before any peer connects.
             env.scheduler().defer(raftHost::requestFlush);
         }
         topology = applied;
         updateNodes();
         topologyListener.accept(applied);
-    }
-
-    /**
-     * Until a shard of its own has formed, the group may have been bootstrapped again beside servers that kept their rows. It must
-     * then hear them, to log the rollback.
-     */
-    private static long getEnforcedCreationId(Topology topology) {
-        return topology.getShardsList().stream()
-                        .allMatch(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING)
-                ? 0
-                : Topologies.getCreationId(topology);
     }
 
     /** The cluster file may name a coordinator that joined after this replica's applied state, and that now leads. */

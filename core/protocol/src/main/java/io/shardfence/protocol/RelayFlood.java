@@ -4,6 +4,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Relay;
+import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,10 +18,12 @@ public final class RelayFlood {
 
     private final Environment env;
     private final Supplier<List<Integer>> coordinators;
+    private final Supplier<Topology> topology;
     private final LongLinkedOpenHashSet seenIds = new LongLinkedOpenHashSet();
 
-    public RelayFlood(Environment env, Supplier<List<Integer>> coordinators) {
+    public RelayFlood(Environment env, Supplier<List<Integer>> coordinators, Supplier<Topology> topology) {
         this.env = env;
+        this.topology = topology;
         this.coordinators = coordinators;
     }
 
@@ -30,6 +33,7 @@ public final class RelayFlood {
                 .setId(env.random().nextLong())
                 .setSource(env.nodeId())
                 .setDestination(destination)
+                .setCreationId(getCreationId(destination))
                 .addAllServers(servers)
                 .setMessage(message)
                 .build();
@@ -38,7 +42,10 @@ public final class RelayFlood {
 
     /** Forwards {@code relay} if it is new, and returns whether it is new and addressed to this node. */
     public boolean onRelay(int peer, Relay relay) {
-        if (peer <= 0 || relay.getSource() == env.nodeId() || !seenIds.add(relay.getId())) {
+        if (peer <= 0
+                || relay.getSource() == env.nodeId()
+                || !Topologies.isSameCreation(relay.getCreationId(), getCreationId(relay.getSource()))
+                || !seenIds.add(relay.getId())) {
             return false;
         }
         if (seenIds.size() > MAX_REMEMBERED_IDS) {
@@ -49,6 +56,10 @@ public final class RelayFlood {
         }
         forwardRelay(peer, relay);
         return relay.getDestination() == 0 && coordinators.get().contains(env.nodeId());
+    }
+
+    private long getCreationId(int peer) {
+        return Topologies.getCreationIds(topology.get(), env.nodeId()).applyAsLong(peer);
     }
 
     private void forwardRelay(int previousNode, Relay relay) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -34,6 +35,24 @@ public final class Topologies {
         return topology.getVersion() > 0 && topology.getCreationId() == 0
                 ? LEGACY_CREATION_ID
                 : topology.getCreationId();
+    }
+
+    /**
+     * Returns a function from a peer to the creation id that {@code node} announces to it and requires of it. Until a shard has formed,
+     * coordinators may have been bootstrapped again beside servers that kept their rows. They must hear those, to log the rollback.
+     */
+    public static IntToLongFunction getCreationIds(Topology topology, int node) {
+        long creationId = getCreationId(topology);
+        if (hasFormedShard(topology)) {
+            return peer -> creationId;
+        }
+        List<Integer> coordinators = listCoordinators(topology);
+        return peer -> coordinators.contains(node) && !coordinators.contains(peer) ? 0 : creationId;
+    }
+
+    public static boolean hasFormedShard(Topology topology) {
+        return topology.getShardsList().stream()
+                .anyMatch(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING);
     }
 
     /** Returns whether two creation ids can be of one cluster. 0 means that the id is unknown. */

@@ -40,7 +40,7 @@ final class CoordinatorLinks implements Network {
         this.env = env;
         this.directory = directory;
         clusterFileNodes = directory.getTopology().getNodesList();
-        flood = new RelayFlood(env, directory::getCoordinators);
+        flood = new RelayFlood(env, directory::getCoordinators, directory::getTopology);
         leaderAcknowledgementMs = env.scheduler().getNowMs();
     }
 

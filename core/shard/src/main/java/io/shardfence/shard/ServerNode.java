@@ -401,7 +401,8 @@ public final class ServerNode implements Endpoint {
     }
 
     private void publishTopology() {
-        network.setCreationId(Topologies.getCreationId(getTopology()));
+        network.setCreationIds(
+                Topologies.getCreationIds(getTopology(), server.env().nodeId()));
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
         raftHost.setPausedRebuilds(

@@ -199,7 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void answerNode(Hello hello, Hello.Kind kind) {
         sendHello(network.createHello(hello.lane(), hello.sourceId()).withKind(kind));
         discardsInput = kind != Hello.Kind.NORMAL;
-        if (!network.isSameCreation(hello.creationId())) {
+        if (!network.isSameCreation(hello.sourceId(), hello.creationId())) {
             // This node has learned its id while the arbiter decided.
             close();
         }

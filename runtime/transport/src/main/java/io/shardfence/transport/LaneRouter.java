@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 
 /** Joins a node's two event loops. It is the logic thread's network, and its access to the loop of {@link Lane#TABLE}. */
 final class LaneRouter implements Network, TransferThread {
@@ -42,9 +43,9 @@ final class LaneRouter implements Network, TransferThread {
     }
 
     @Override
-    public void setCreationId(long creationId) {
-        mainNetwork.setCreationId(creationId);
-        tableNetwork.execute(() -> tableNetwork.setCreationId(creationId));
+    public void setCreationIds(IntToLongFunction idsByPeer) {
+        mainNetwork.setCreationIds(idsByPeer);
+        tableNetwork.execute(() -> tableNetwork.setCreationIds(idsByPeer));
     }
 
     @Override

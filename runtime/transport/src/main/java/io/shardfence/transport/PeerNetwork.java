@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,7 @@ final class PeerNetwork implements Network {
     private final MemoryBudget.Account nodeAccount;
 
     private final TurnQueue clientTurns;
-    private long creationId;
+    private IntToLongFunction creationIds = peer -> 0;
     private int lastClientId;
     private long totalQueuedBytes;
 
@@ -141,13 +142,13 @@ final class PeerNetwork implements Network {
     }
 
     @Override
-    public void setCreationId(long id) {
-        creationId = id;
+    public void setCreationIds(IntToLongFunction idsByPeer) {
+        creationIds = idsByPeer;
         arbiters.values().forEach(ProcessArbiter::closeForeignConnections);
     }
 
-    boolean isSameCreation(long peerCreationId) {
-        return Topologies.isSameCreation(peerCreationId, creationId);
+    boolean isSameCreation(int peer, long peerCreationId) {
+        return Topologies.isSameCreation(peerCreationId, creationIds.applyAsLong(peer));
     }
 
     /** Only after the event loop has ended, when no link will send or fail any more. */
@@ -229,7 +230,15 @@ final class PeerNetwork implements Network {
     }
 
     Hello createHello(Lane lane, int targetId) {
-        return new Hello(Hello.VERSION, clusterId, lane, nodeId, targetId, process, creationId, Hello.Kind.NORMAL);
+        return new Hello(
+                Hello.VERSION,
+                clusterId,
+                lane,
+                nodeId,
+                targetId,
+                process,
+                creationIds.applyAsLong(targetId),
+                Hello.Kind.NORMAL);
     }
 
     ProcessArbiter getArbiter(int peer) {
@@ -258,7 +267,7 @@ final class PeerNetwork implements Network {
         if (!hello.clusterId().equals(clusterId)) {
             throw new ProtocolException("it belongs to cluster " + hello.clusterId() + ", not to " + clusterId);
         }
-        if (!isSameCreation(hello.creationId())) {
+        if (!isSameCreation(hello.sourceId(), hello.creationId())) {
             throw new ProtocolException(
                     "node " + hello.sourceId() + " belongs to another creation of cluster " + clusterId
                             + "; empty the data directory of the node that dates from before the cluster was created again");

@@ -50,7 +50,7 @@ final class ProcessArbiter {
 
     /** Closes the connections that were accepted only because this node did not know its creation id. */
     void closeForeignConnections() {
-        if (!network.isSameCreation(acceptedCreationId)) {
+        if (!network.isSameCreation(nodeId, acceptedCreationId)) {
             List.copyOf(connections).forEach(Connection::close);
         }
     }

@@ -66,7 +66,7 @@ final class TestPeer implements Endpoint, AutoCloseable {
 
     void setCreationId(long creationId) {
         runtime.callOnEventLoop(() -> {
-            runtime.getEnvironment().network().setCreationId(creationId);
+            runtime.getEnvironment().network().setCreationIds(peer -> creationId);
             return creationId;
         });
     }

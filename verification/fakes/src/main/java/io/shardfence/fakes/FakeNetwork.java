@@ -197,7 +197,7 @@ public final class FakeNetwork {
                 sendDisconnectHint(receiver, sender);
             }
         } else if (ports.containsKey(sender)
-                && !Topologies.isSameCreation(ports.get(sender).getCreationId(), port.getCreationId())) {
+                && !Topologies.isSameCreation(ports.get(sender).getCreationId(receiver), port.getCreationId(sender))) {
             sendDisconnectHint(receiver, sender);
         } else if (port.getProcess().isPaused()) {
             port.getProcess().scheduleUs(0, () -> port.deliverMessage(sender, Protos.parse(Envelope.parser(), bytes)));

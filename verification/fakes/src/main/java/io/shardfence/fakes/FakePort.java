@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** One process's attachment to the {@link FakeNetwork}. */
 public final class FakePort implements Network {
@@ -19,7 +20,7 @@ public final class FakePort implements Network {
     private final FakeProcess process;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<Endpoint> transferEndpoints = new ArrayList<>();
-    private long creationId;
+    private IntToLongFunction creationIds = peer -> 0;
 
     FakePort(FakeNetwork network, int address, FakeProcess process) {
         this.network = network;
@@ -65,12 +66,12 @@ public final class FakePort implements Network {
     }
 
     @Override
-    public void setCreationId(long id) {
-        creationId = id;
+    public void setCreationIds(IntToLongFunction idsByPeer) {
+        creationIds = idsByPeer;
     }
 
-    long getCreationId() {
-        return creationId;
+    long getCreationId(int peer) {
+        return creationIds.applyAsLong(peer);
     }
 
     void deliverMessage(int sender, Envelope message) {

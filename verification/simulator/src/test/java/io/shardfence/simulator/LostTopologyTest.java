@@ -8,6 +8,8 @@ import io.shardfence.client.DataResult;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.JobState;
@@ -152,6 +154,68 @@ class LostTopologyTest {
                 .isEqualTo("new");
         assertThat(readStatus().getHoldsList()).hasSize(1);
         assertThat(readStatus().getIdleReason()).isNotEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void emptyCoordinatorRelaysNoHeartbeatOfAnEarlierCreation() {
+        removeFirstReplica();
+        Map<SimulatedNode, FakeDisk> oldDisk = copyDisks(servers.subList(3, 4));
+        createAgain(cluster.getAllNodes());
+        simulation.getScheduler().runFor(10_000);
+        restartNodes(oldDisk);
+        SimulatedNode empty = coordinators.stream()
+                .filter(node -> !node.getCoordinator().isLeader())
+                .findFirst()
+                .orElseThrow();
+        coordinators.forEach(node -> cluster.getNetwork().blockLink(node.getId(), empty.getId()));
+
+        empty.replaceDisk(new FakeDisk(simulation.getScheduler()));
+        empty.start();
+        simulation.getScheduler().runFor(10_000);
+        cluster.getNetwork().unblockAllLinks();
+
+        assertThat(readStatus().getIdleReason()).isNotEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    @Test
+    void coordinatorOfACreationWithoutShardsIsRefused() {
+        servers.forEach(node -> node.getProcess().crash());
+        createAgain(coordinators);
+        simulation.getScheduler().runFor(20_000);
+        SimulatedNode outdated = coordinators.get(4);
+        Map<SimulatedNode, FakeDisk> oldDisk = copyDisks(List.of(outdated));
+        createAgain(cluster.getAllNodes());
+        simulation.getScheduler().runFor(10_000);
+
+        restartNodes(oldDisk);
+        simulation.getScheduler().runFor(10_000);
+
+        SimulatedNode leader = cluster.findCoordinatorLeader().orElseThrow();
+        assertThat(outdated.getRaftHost().getWaitingReplicas()).hasSize(1);
+        assertThat(outdated.getTopology().getCreationId())
+                .isNotEqualTo(leader.getTopology().getCreationId());
+        assertThat(Topologies.hasFormedShard(leader.getTopology())).isTrue();
+    }
+
+    @Test
+    void reportFromBeforeTheElectionActivatesNoShardOfAnEarlierCreation() {
+        // The servers' messages arrive only until the new coordinators have a leader.
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> sender <= coordinators.size()
+                || (!message.hasShardReport() && !message.hasServerHeartbeat() && !message.hasRelay())
+                || cluster.findCoordinatorLeader().isEmpty();
+        cluster.getNetwork().addFilter(filter);
+        FakeNetwork.MessageFilter raftFilter =
+                (sender, receiver, lane, message) -> sender > coordinators.size() || !message.hasRaft();
+        cluster.getNetwork().addFilter(raftFilter);
+        createAgain(coordinators);
+        simulation.getScheduler().runFor(5_000);
+        cluster.getNetwork().removeFilter(raftFilter);
+        simulation.getScheduler().runFor(10_000);
+
+        cluster.getNetwork().removeFilter(filter);
+        simulation.getScheduler().runFor(5_000);
+
+        assertThat(readStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
     }
 
     @Test

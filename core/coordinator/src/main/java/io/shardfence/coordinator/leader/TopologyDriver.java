@@ -81,7 +81,11 @@ final class TopologyDriver {
     private Optional<ShardInfo> completeChange(ShardInfo shard) {
         int id = shard.getId();
         if (shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
+            // A shard that has acted on unknown decisions is of an earlier creation. Its next report logs the rollback.
             return context.reports().getLeaderNode(id) == 0
+                            || !context.state()
+                                    .decisions
+                                    .contains(context.reports().getReport(id).getDecision())
                     ? Optional.empty()
                     : Optional.of(shard.toBuilder()
                             .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)

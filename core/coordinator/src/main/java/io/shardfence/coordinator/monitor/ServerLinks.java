@@ -35,7 +35,7 @@ public final class ServerLinks implements Network {
     public ServerLinks(Environment env, Supplier<Topology> topology) {
         this.env = env;
         this.topology = topology;
-        flood = new RelayFlood(env, () -> Topologies.listCoordinators(topology.get()));
+        flood = new RelayFlood(env, () -> Topologies.listCoordinators(topology.get()), topology);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.shardfence.protocol.env;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Unreliable messages: any may be lost, duplicated, delayed or reordered. A peer is a node id if positive, and a
@@ -23,6 +24,6 @@ public interface Network {
     /** Replaces the addresses of the nodes. */
     void setNodes(List<NodeInfo> nodes);
 
-    /** From now on exchanges no message with a node that has set another id. 0 matches every id. See journal/bug-history-8.md. */
-    default void setCreationId(long creationId) {}
+    /** From now on exchanges no message with a peer that has another id for this node. 0 matches every id. See journal/bug-history-8.md. */
+    default void setCreationIds(IntToLongFunction idsByPeer) {}
 }
