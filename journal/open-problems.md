@@ -69,6 +69,8 @@ Since 0.4.0:
 - On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
+Since 0.5.0, the fixes have [cost about a tenth](../docs/benchmarks.md#one-build-against-another) of peak writes and of moves.
+
 ## Not built
 
 - A server's logic uses one core, and `runtime/server` still depends on `verification/fakes`.
@@ -81,11 +83,11 @@ Since 0.4.0:
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
-- `.ci/run` takes about 25 minutes, against an aim of 15.
+- `.ci/run` takes about 40 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
 - [The independent check](independent-check-0.5.md) last ran on f197680d, one product commit before the last, with 1 to 4 GiB instead of 8.
-- The comparison of builds was measured on 07973046, before the last fixes. The window for catching up and the floor of a link's window were not timed alone.
+- The comparison of builds was measured before the last fixes, and for 0.6.0 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - That a revocation ends with a membership change is argued, not model-checked.

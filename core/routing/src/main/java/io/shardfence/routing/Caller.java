@@ -1,7 +1,7 @@
 package io.shardfence.routing;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The origin of some writes, such as a connection. See {@link ClusterClient#abandonWrites}. */
@@ -17,14 +17,14 @@ public final class Caller {
     long id;
 
     /** Null unless the abandonment is provisional. */
-    private @Nullable Executor proofExecutor;
+    private @Nullable Consumer<Runnable> proofExecutor;
 
     /**
      * Makes the abandonment provisional: a write that may have been overtaken does not fail, but waits for a proof that the
      * caller is still connected. {@code proofExecutor} runs a task once the abandonment has been withdrawn, finalized, or
      * replaced by one that was prepared after the task's submission.
      */
-    public void makeAbandonmentProvisional(Executor proofExecutor) {
+    public void makeAbandonmentProvisional(Consumer<Runnable> proofExecutor) {
         this.proofExecutor = proofExecutor;
     }
 
@@ -47,7 +47,7 @@ public final class Caller {
         if (proofExecutor == null) {
             task.run();
         } else {
-            proofExecutor.execute(task);
+            proofExecutor.accept(task);
         }
     }
 }
