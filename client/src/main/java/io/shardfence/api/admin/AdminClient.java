@@ -362,7 +362,6 @@ public final class AdminClient implements AutoCloseable {
         return withTimeout(timeout.minusNanos(System.nanoTime() - startNs));
     }
 
-    /** Returns no node if the file is now unreadable, or describes another cluster. */
     private static String getUserName() {
         return System.getProperty("user.name");
     }
