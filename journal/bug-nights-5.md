@@ -4,7 +4,7 @@
 - **How it showed.** A cluster was recreated from its file, a client wrote one row, and the nightly script ran. `prune --keep 1` deleted the only copy of the old rows.
 - **Cause.** `prune` assumed that a newer backup supersedes an older one. That holds only if its cluster descends from the older one's state. A restore of volumes, `recover --trust-disks` and a restore of an older backup break it too.
 - **Fix.** After its cut, a backup decides whether it descends from the newest one: by the shards' histories, which a full backup now asks too, or by the cluster's finished restore of it.
-  If that manifest has no cuts or is damaged, the coordinator's record of its beginning decides. Otherwise the backup writes `histories/ID`, before any process can publish it.
+  If that manifest has no cuts or is damaged, the coordinator's record of its beginning decides. ([vault-1](bug-vault-1.md) removed both uses of the coordinator's records.) Otherwise the backup writes `histories/ID`, before any process can publish it.
   `prune` applies `--keep` and the rule of the last intact backup to each history, reports the earlier ones, and deletes those only with `--delete`.
 
 | Rejected | Why |

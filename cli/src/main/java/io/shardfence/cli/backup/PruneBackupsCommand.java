@@ -65,7 +65,7 @@ final class PruneBackupsCommand extends OfflineCommand {
         if (!result.earlierHistoryIds().isEmpty()) {
             printNotice("warning: keeping "
                     + Text.formatCount(result.earlierHistoryIds().size(), "backup")
-                    + " from before the cluster was recreated or rolled back; once their rows are not needed, add --delete "
+                    + " from before a recreation, rollback or upgrade of the cluster; once their rows are not needed, add --delete "
                     + String.join(",", result.earlierHistoryIds()));
         }
         for (RestorePin pin : result.pins()) {

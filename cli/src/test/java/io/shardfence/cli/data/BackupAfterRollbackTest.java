@@ -69,7 +69,7 @@ class BackupAfterRollbackTest {
         List<String> nodes = List.of("coordinator-1", "server-1");
         saveVolumes(nodes);
         TestRows.writeRows(cluster, Map.of("added", "saved"));
-        runBackup();
+        JsonNode restoredId = runBackup().get("backup");
         restoreVolumes(nodes);
 
         assertThat(cluster.runJson(3, "backup", "--repository", getRepositoryPath())
@@ -77,9 +77,44 @@ class BackupAfterRollbackTest {
                 .contains("restore that first");
 
         cluster.runJson(0, "restore", "--repository", getRepositoryPath());
-        runBackup();
+        JsonNode newId = runBackup().get("backup");
         assertThat(TestRows.readRows(cluster)).isEqualTo(Map.of("added", "saved"));
-        assertThat(runPrune().get("kept")).hasSize(1);
+        JsonNode prune = runPrune();
+        assertThat(prune.get("kept")).containsExactly(restoredId, newId);
+        assertThat(prune.get("earlier_history_backups")).containsExactly(restoredId);
+    }
+
+    @Test
+    void pruneKeepsARestoredBackupAfterARollbackOfTheServer() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        JsonNode restoredId = runBackup().get("backup");
+        restoreVolumes(nodes);
+        cluster.runJson(0, "restore", "--repository", getRepositoryPath());
+
+        restoreVolumes(List.of("server-1"));
+        TestRows.writeRows(cluster, Map.of("later", "kept"));
+        assertThat(TestRows.readRows(cluster)).containsOnlyKeys("later");
+        runBackup();
+
+        assertThat(runPrune().get("earlier_history_backups")).containsExactly(restoredId);
+    }
+
+    @Test
+    void pruneKeepsABackupWhoseCutsWereUnreadableAfterARollbackOfTheServer() throws IOException {
+        List<String> nodes = List.of("server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        JsonNode lostId = runBackup().get("backup");
+        restoreVolumes(nodes);
+
+        Path manifest = Path.of(getRepositoryPath(), "backups", lostId.asText());
+        flipBit(manifest);
+        runBackup();
+        flipBit(manifest);
+
+        assertThat(runPrune().get("earlier_history_backups")).containsExactly(lostId);
     }
 
     @Test

@@ -6,8 +6,6 @@ import io.shardfence.api.backup.BackupEvents;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.PendingBackup;
-import io.shardfence.protocol.wire.RestoreRecord;
-import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.routing.ClusterCut;
@@ -36,21 +34,17 @@ record Predecessor(String backupId, List<ShardEntryId> cuts) {
         }
     }
 
-    /** Returns whether the backup {@code newId} is proved to descend from this one, and from any that was cut in between. */
-    boolean isContinuedBy(
-            String newId, List<ShardCut> newCuts, RestoreRecord restore, AdminClient admin, Catalog catalog)
-            throws IOException {
+    /**
+     * Returns whether the backup {@code newId} is proved to descend from this one, and from any that was cut in between. The
+     * coordinator's record of this backup or of its restore is no proof, because it outlasts a rollback of a shard.
+     */
+    boolean isContinuedBy(String newId, List<ShardCut> newCuts, AdminClient admin, Catalog catalog) throws IOException {
         for (String id : listLaterCutIds(catalog)) {
             if (!id.equals(newId) && !BackupEvents.isBegun(admin, id)) {
                 return false;
             }
         }
-        if (backupId.isEmpty()
-                || (restore.getState() == RestoreState.RESTORE_STATE_FINISHED
-                        && restore.getBackup().equals(backupId))) {
-            return true;
-        }
-        return cuts.isEmpty() ? BackupEvents.isBegun(admin, backupId) : ClusterCut.continuesBase(newCuts, cuts);
+        return backupId.isEmpty() || ClusterCut.continuesBase(newCuts, cuts);
     }
 
     /** Returns the backups after this one that are finished, or may still be. */
