@@ -292,7 +292,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onCopyReply(int peer, int lastHop, CopyReply reply) {
-        server.transfers().getDetours().recordReply(peer, lastHop);
+        server.transfers().getDetours().recordReply(peer, lastHop, server.getNowMs());
         if (!reply.getAnswersProbe()) {
             server.directory().recordCopyReply(peer, server.getNowMs());
         }

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class Detours {
     private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
 
-    /** After this time the direct link is tried again. */
+    /** After this time without a forwarded request or reply, the direct link is tried again. */
     private static final long LIFETIME_MS = 60_000;
     /** All copies to a peer fail together, and must not skip a forwarder each. */
     private static final long MIN_TRIAL_MS = 4_000;
@@ -25,7 +25,11 @@ public final class Detours {
     private final Map<Integer, Detour> selectedDetours = new TreeMap<>();
     private final Map<Integer, Detour> returnDetours = new TreeMap<>();
 
-    private record Detour(int forwarder, long startTimeMs) {}
+    private record Detour(int forwarder, long startTimeMs, long renewalTimeMs) {
+        Detour(int forwarder, long nowMs) {
+            this(forwarder, nowMs, nowMs);
+        }
+    }
 
     Detours(Pacer pacer) {
         this.pacer = pacer;
@@ -58,9 +62,12 @@ public final class Detours {
     }
 
     /** Records that a reply of {@code source} has arrived from {@code peer}. Only a direct request gets a direct reply. */
-    public synchronized void recordReply(int source, int peer) {
+    public synchronized void recordReply(int source, int peer, long nowMs) {
         if (source == peer) {
             selectedDetours.remove(source);
+        } else {
+            selectedDetours.computeIfPresent(
+                    source, (node, detour) -> new Detour(detour.forwarder(), detour.startTimeMs(), nowMs));
         }
     }
 
@@ -69,8 +76,8 @@ public final class Detours {
     }
 
     public synchronized void removeExpired(long nowMs) {
-        selectedDetours.values().removeIf(detour -> nowMs - detour.startTimeMs() >= LIFETIME_MS);
-        returnDetours.values().removeIf(detour -> nowMs - detour.startTimeMs() >= LIFETIME_MS);
+        selectedDetours.values().removeIf(detour -> nowMs - detour.renewalTimeMs() >= LIFETIME_MS);
+        returnDetours.values().removeIf(detour -> nowMs - detour.renewalTimeMs() >= LIFETIME_MS);
     }
 
     public void sendMessage(Network network, int peer, Lane lane, Envelope.Builder message) {
