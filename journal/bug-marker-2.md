@@ -18,6 +18,10 @@ A stream that has missed a proof then always has withheld bytes.
 **Cost.** The script has no error, and a median of 26 ms, against 3 ms in 0.5.0. On a link below about 300 Mbit/s, a lag under 250 ms now counts as the network's delay.
 After a longer lag, a stream's first conflicting writes can still fail. On a machine with a load of 60, one of three runs at 21 to 40 MB/s had 19 errors, presumably for that reason.
 
+**What remains is wider than that.** A second model saw errors without any stall, where 0.5.0 had none. With values of 100 to 200 kB on loopback, 1 to 5% of the writes failed in 4 of 11 rounds (stream-1).
+With the first workload, 7% failed at a round trip of 40 ms and up to 26% at 80 ms (stream-2). By reading, the interval grows with the round trip while the byte limit and the lag threshold do not, and each retry needs a new proof.
+No fix was tried, and the test's connection has no round trip, so it shows only the stall. The proofs stay, because without them a write is lost.
+
 **Tests.** Those of streams in `CloseDetectorTest`.
 
 **Expected to fail.** `CloseDetectorTest.streamAfterALagIsProvedBeforeItsFirstWriteExpires`.

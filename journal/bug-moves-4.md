@@ -10,5 +10,7 @@
 This does not depend on the hold.
 [shard-history.md](shard-history.md) has the design, the wrong guesses and the cost.
 
+The finder's script can no longer set its trigger, because `hold-while` now waits for the cut-off donor. The same steps under a plain `stop` restart the copy, and no row differs.
+
 **Tests.** `ShardHistoryTest`, `CopySenderTest.confirmedLeaderReportsACursorOfALostHistory`, `MoveActionsTest.commitNeedsReceiptsOfOneHistory`,
 `RowVersionsTest.droppedCopyLeavesNoDeleteRecord`, and the race `cursor-is-a-count`.

@@ -8,4 +8,6 @@
 
 **Cost.** A server whose file lists a removed coordinator with the highest id keeps dialing it.
 
+The finder's script now waits in its setup: [a sole coordinator](bug-core-3.md) is not replaced beside a stopped server of single replicas. It passes with three coordinators.
+
 **Test.** `CoordinatorLinksTest`.

@@ -195,10 +195,10 @@ public final class Topologies {
     }
 
     /** Returns a hash of what {@link #haveSamePlacement} compares, which is the same in every process. */
-    private static int hashPlacement(Topology topology) {
+    private static long hashPlacement(Topology topology) {
         CRC32C checksum = new CRC32C();
         checksum.update((topology.getChunkCount() + " " + listNodeSets(topology)).getBytes(StandardCharsets.US_ASCII));
-        return (int) checksum.getValue();
+        return checksum.getValue();
     }
 
     private static List<List<Integer>> listNodeSets(Topology topology) {

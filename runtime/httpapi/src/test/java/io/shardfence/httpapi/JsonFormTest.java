@@ -3,12 +3,18 @@ package io.shardfence.httpapi;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.HistoryReply;
+import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.OwnershipChange;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.Topology;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class JsonFormTest {
@@ -54,5 +60,43 @@ class JsonFormTest {
         byte[] text = ("{\"" + "a".repeat(1_000) + "\":1}").getBytes(StandardCharsets.UTF_8);
 
         assertThatThrownBy(() -> Json.parseObject(text)).isInstanceOf(InvalidInputException.class);
+    }
+
+    /** Some fields are set only in rare states, such as after an upgrade. */
+    @Test
+    void everyFieldOfTheCommonRepliesHasAJsonForm() {
+        for (Message prototype : List.of(
+                Topology.getDefaultInstance(),
+                StatusReply.getDefaultInstance(),
+                Job.getDefaultInstance(),
+                CommandReply.getDefaultInstance())) {
+            Message message = fillFields(prototype.newBuilderForType());
+            byte[] body = Json.formatText(message).getBytes(StandardCharsets.UTF_8);
+
+            assertThat(ProtoBinder.LENIENT
+                            .bindFields(Json.parseObject(body), prototype.newBuilderForType())
+                            .build())
+                    .isEqualTo(message);
+        }
+    }
+
+    private static Message fillFields(Message.Builder builder) {
+        for (FieldDescriptor field : builder.getDescriptorForType().getFields()) {
+            Object value = switch (field.getJavaType()) {
+                case INT -> Integer.valueOf(1);
+                case LONG -> Long.valueOf(1);
+                case BOOLEAN -> true;
+                case STRING -> "text";
+                case ENUM -> field.getEnumType().getValues().get(1);
+                case MESSAGE -> fillFields(builder.newBuilderForField(field));
+                default -> throw new AssertionError(field.getFullName() + " has no JSON form");
+            };
+            if (field.isRepeated()) {
+                builder.addRepeatedField(field, value);
+            } else {
+                builder.setField(field, value);
+            }
+        }
+        return builder.build();
     }
 }
