@@ -242,3 +242,6 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 **One damaged log alone** still needs no operator, beside running peers or after a clean shutdown of all nodes (`CoordinatorShutdownTest.clusterResumesWithOneLog…`). A power cut that damages one log can need one, and so can, by reading, coordinators that stopped without tokens.
 
 The new cases for a file's owner in `DurableFilesTest` and `CatalogTest` can fail only when run as root.
+
+`QueryLoadTest.stopAndStatusOvertakePagesThatWereRequestedEarlier` failed when an unrelated flush shifted the random network delays: a page was confirmed and built before the status had arrived. Its links now have one fixed delay,
+and its assertions are unchanged.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
 import io.shardfence.fakes.Commands;
+import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -36,6 +37,8 @@ class QueryLoadTest {
 
     @Test
     void stopAndStatusOvertakePagesThatWereRequestedEarlier() {
+        // With unequal delays, a page can be confirmed and built before the status has arrived.
+        cluster.network.setDefaultProfile(LinkProfile.LAN.withDelayUs(300, 300));
         List<AdminReply.KindCase> replyKinds = new ArrayList<>();
         cluster.network.addFilter((sender, receiver, lane, message) -> !message.hasAdminReply()
                 || replyKinds.add(message.getAdminReply().getKindCase()));

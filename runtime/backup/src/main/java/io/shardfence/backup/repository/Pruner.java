@@ -44,7 +44,8 @@ final class Pruner {
         newestIds.addAll(earlierHistoryIds);
         List<String> prunedIds = excludeIds(excludeIds(before.backupIds(), newestIds), pinnedIds);
         List<String> keptIds = excludeIds(before.backupIds(), prunedIds);
-        Set<String> neededIds = listNeeds(before.pendingIds(), keptIds, pins);
+        Set<String> neededIds = listNeeds(before.pendingIds(), excludeIds(keptIds, earlierHistoryIds), pins);
+        neededIds.addAll(listEarlierNeeds(earlierHistoryIds, before.dataIds()));
         for (RestorePin pin : before.pins()) {
             if (!pins.contains(pin)) {
                 pin.deleteFile(repository);
@@ -60,7 +61,7 @@ final class Pruner {
             throw Failures.createRetryable("the backups should now be " + keptIds + ", but are " + after.backupIds()
                     + "; is another prune running?");
         }
-        neededIds.addAll(listNeeds(after.pendingIds(), after.backupIds(), after.pins()));
+        neededIds.addAll(listNeeds(after.pendingIds(), excludeIds(after.backupIds(), earlierHistoryIds), after.pins()));
         for (String id : after.dataIds()) {
             if (!neededIds.contains(id)) {
                 catalog.deleteData(id);
@@ -198,6 +199,19 @@ final class Pruner {
         for (RestorePin pin : pins) {
             if (!backupIds.contains(pin.backupId())) {
                 pin.findManifest(repository).ifPresent(manifest -> neededIds.addAll(listDataIds(manifest)));
+            }
+        }
+        return neededIds;
+    }
+
+    /** No new backup supersedes an unreadable manifest of an earlier history. It may build on any backup before it. */
+    private Set<String> listEarlierNeeds(List<String> backupIds, List<String> dataIds) throws IOException {
+        Set<String> neededIds = new HashSet<>();
+        for (String id : backupIds) {
+            try {
+                neededIds.addAll(listDataIds(catalog.readManifest(id)));
+            } catch (AdminException e) {
+                dataIds.stream().filter(dataId -> dataId.compareTo(id) <= 0).forEach(neededIds::add);
             }
         }
         return neededIds;

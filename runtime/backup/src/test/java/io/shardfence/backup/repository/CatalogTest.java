@@ -115,6 +115,19 @@ class CatalogTest {
     }
 
     @Test
+    void damagedManifestOfAnEarlierHistoryKeepsAllOlderFilesAndBlocksNoPrune() throws Exception {
+        List<String> earlierIds = List.of(backups.addBackup(true), backups.addBackup(false));
+        catalog.pruneBackups(1, List.of());
+        flipBit(directory.resolve("backups").resolve(earlierIds.get(1)));
+        String supersededId = beginHistory();
+        String newestId = backups.addBackup(true);
+
+        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
+        assertThat(directory.resolve("data").toFile().list())
+                .containsExactlyInAnyOrder(earlierIds.get(0), earlierIds.get(1), newestId);
+    }
+
+    @Test
     void pruneKeepsAndReportsAPinnedBackupUntilItIsNamed() throws Exception {
         List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
         RestorePin pin = new RestorePin(ids.get(1), -1, "target.1");
