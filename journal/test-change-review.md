@@ -244,4 +244,4 @@ Both the old and the new liveness check excuse [one real stall](#faults-that-the
 The new cases for a file's owner in `DurableFilesTest` and `CatalogTest` can fail only when run as root.
 
 `QueryLoadTest.stopAndStatusOvertakePagesThatWereRequestedEarlier` failed when an unrelated flush shifted the random network delays: a page was confirmed and built before the status had arrived. Its links now have one fixed delay,
-and its assertions are unchanged.
+and its assertions are unchanged. A second model ran both over 50 seeds: the old test failed 44 times, the new one never, and with a single queue both always failed.

@@ -44,7 +44,8 @@ final class Pruner {
         newestIds.addAll(earlierHistoryIds);
         List<String> prunedIds = excludeIds(excludeIds(before.backupIds(), newestIds), pinnedIds);
         List<String> keptIds = excludeIds(before.backupIds(), prunedIds);
-        Set<String> neededIds = listNeeds(before.pendingIds(), excludeIds(keptIds, earlierHistoryIds), pins);
+        Set<String> neededIds = listNeeds(
+                before.pendingIds(), excludeIds(keptIds, earlierHistoryIds), excludePins(pins, earlierHistoryIds));
         neededIds.addAll(listEarlierNeeds(earlierHistoryIds, before.dataIds()));
         for (RestorePin pin : before.pins()) {
             if (!pins.contains(pin)) {
@@ -61,7 +62,10 @@ final class Pruner {
             throw Failures.createRetryable("the backups should now be " + keptIds + ", but are " + after.backupIds()
                     + "; is another prune running?");
         }
-        neededIds.addAll(listNeeds(after.pendingIds(), excludeIds(after.backupIds(), earlierHistoryIds), after.pins()));
+        neededIds.addAll(listNeeds(
+                after.pendingIds(),
+                excludeIds(after.backupIds(), earlierHistoryIds),
+                excludePins(after.pins(), earlierHistoryIds)));
         for (String id : after.dataIds()) {
             if (!neededIds.contains(id)) {
                 catalog.deleteData(id);
@@ -125,6 +129,10 @@ final class Pruner {
 
     private static List<String> excludeIds(List<String> ids, List<String> excludedIds) {
         return ids.stream().filter(id -> !excludedIds.contains(id)).toList();
+    }
+
+    private static List<RestorePin> excludePins(List<RestorePin> pins, List<String> backupIds) {
+        return pins.stream().filter(pin -> !backupIds.contains(pin.backupId())).toList();
     }
 
     /** Deletes the files of the pending backup {@code backupId}, unless it has a manifest or another backup builds on it. */

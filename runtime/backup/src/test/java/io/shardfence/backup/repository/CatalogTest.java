@@ -128,6 +128,23 @@ class CatalogTest {
     }
 
     @Test
+    void damagedPinOfAKeptBackupOfAnEarlierHistoryBlocksNoPrune() throws Exception {
+        String pinnedId = backups.addBackup(true);
+        assertThat(new RestorePin(pinnedId, -1, "target.1").writeFile(backups.repository, catalog.readManifest(null)))
+                .isTrue();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            flipBit(paths.filter(path -> path.toString().contains("target.1"))
+                    .findFirst()
+                    .orElseThrow());
+        }
+        String supersededId = beginHistory();
+        backups.addBackup(true);
+
+        assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
+        backups.expectRows(pinnedId, List.of(pinnedId));
+    }
+
+    @Test
     void pruneKeepsAndReportsAPinnedBackupUntilItIsNamed() throws Exception {
         List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
         RestorePin pin = new RestorePin(ids.get(1), -1, "target.1");
