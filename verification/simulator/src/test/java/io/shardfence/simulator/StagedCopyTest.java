@@ -12,6 +12,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
@@ -237,6 +238,27 @@ class StagedCopyTest {
         }
 
         recipients.forEach(this::waitForAllRows);
+    }
+
+    @Test
+    void committedCopySurvivesAnAbsentMemberAndOldDisksOfBothHoldersAtOnce() {
+        List<FakeDisk> oldDisks =
+                recipients.stream().map(node -> node.getDisk().copy()).toList();
+        follower.getProcess().crash();
+        beginReshard();
+        waitForCommit();
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+
+        for (int index = 0; index < 2; index++) {
+            recipients.get(index).replaceDisk(oldDisks.get(index));
+        }
+        recipients.forEach(SimulatedNode::start);
+
+        KnownBugs.expectFailure("disks-1", () -> {
+            // The simulator's own check fails as soon as a committed entry is replaced.
+            cluster.getScheduler().runFor(TIMEOUT_MS);
+            recipients.forEach(this::waitForAllRows);
+        });
     }
 
     @Test
