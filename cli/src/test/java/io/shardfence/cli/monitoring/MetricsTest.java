@@ -40,7 +40,9 @@ class MetricsTest {
         cluster.killNode(getServerName());
 
         TestCluster.waitUntil("no spare replica", () -> scrapeLeader().contains("spare_replicas{group=\"shard 0\"} 0"));
-        assertThat(scrapeLeader()).contains("shardfence_node_alive{node=\"" + getServerName() + "\"} 0");
+        // A shard leader suspects the server at once. The coordinator waits for a relayed heartbeat to expire.
+        String deadServerSample = "shardfence_node_alive{node=\"" + getServerName() + "\"} 0";
+        TestCluster.waitUntil("a dead server", () -> scrapeLeader().contains(deadServerSample));
     }
 
     @Test
