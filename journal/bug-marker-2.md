@@ -18,10 +18,42 @@ A stream that has missed a proof then always has withheld bytes.
 **Cost.** The script has no error, and a median of 26 ms, against 3 ms in 0.5.0. On a link below about 300 Mbit/s, a lag under 250 ms now counts as the network's delay.
 After a longer lag, a stream's first conflicting writes can still fail. On a machine with a load of 60, one of three runs at 21 to 40 MB/s had 19 errors, presumably for that reason.
 
-**What remains is wider than that.** A second model saw errors without any stall, where 0.5.0 had none. With values of 100 to 200 kB on loopback, 1 to 5% of the writes failed in 4 of 11 rounds (stream-1).
-With the first workload, 7% failed at a round trip of 40 ms and up to 26% at 80 ms (stream-2). By reading, the interval grows with the round trip while the byte limit and the lag threshold do not, and each retry needs a new proof.
-No fix was tried, and the test's connection has no round trip, so it shows only the stall. The proofs stay, because without them a write is lost.
+## The second fix
 
-**Tests.** Those of streams in `CloseDetectorTest`.
+A second model saw errors without any stall, where 0.5.0 had none: 1 to 5% of the writes with values of 100 to 200 kB on loopback (stream-1), 7% at a round trip of 40 ms, and up to 26% at 80 ms (stream-2).
+
+**Cause.** A proof took longer than anything waited for it.
+
+- One check ran at a time, so ten checks took thirty round trips. From 80 ms, the gap between two checks counted as a lag.
+- The leader gave a first attempt 40 ms. Each retry lost its position, and so needed a new proof.
+- The router took the silence of a leader that waited for its confirmation for a failure. That made the outcome `UNKNOWN`.
+
+**Fix.** The checks are 10 ms apart at any round trip, and their intervals overlap. An attempt tells the leader how long its proof may take. It has no timeout while it waits for one, and without a confirmation its failure is definite.
+A stream keeps withheld bytes from its first proof on, so it has a probe after a stall. If it has none, its oldest write fails after 0.9 s, and that reply is the probe for the others.
+
+| Option | Why not |
+|---|---|
+| Let one proof serve the retries | A refusal lets other writes pass, and they may have begun after that proof. |
+| Scale the 128 KiB with the interval | It accepts more closed backlogs, and saves only 90 ms. |
+| Give every such attempt the leader's longest wait, 640 ms | Built first. At 250 ms, 379 of 900 writes failed, and a closed client on a LAN would block its key for longer than needed. |
+| No deadline while a write waits for its proof | The 1.8 s are all that protects a client that times out without closing. |
+| After a stall, accept a second of keeping up | A closed socket on a link below 33 Mbit/s looks the same, so it would trade an error for a lost write. |
+| Withhold bytes from every fast connection | Each reply of an uncontended stream would wait for the next. |
+
+**Evidence.** 900 writes of 20 kB, 150 a second, beside a second writer of their keys. One run each, at a load of 40 on 32 cores. None had an error.
+
+| Round trip | 0 | 40 ms | 80 ms | 150 ms | 250 ms | 300 ms |
+|---|---|---|---|---|---|---|
+| Median | 26 ms | 0.25 s | 0.40 s | 0.67 s | 1.08 s | 1.28 s |
+| The second writer's median | 7 ms | 0.14 s | 0.24 s | 0.43 s | 0.71 s | 0.82 s |
+
+The medians of 0.6.0 were 0.53 s at 40 ms and 1.53 s at 80 ms. With a pause of 0.4 s in a contended stream, six rounds had no error. If the contention began with the pause, two of four rounds had one error each.
+
+**Cost.** The other writers of a key wait for the proof, or for up to 220 ms and six round trips if the client has closed or its router has died. At a long round trip, the proof of a fast stream takes three round trips and 100 ms, where it took thirty.
+That still covers a link of 300 Mbit/s, but less of TCP's slow start.
+
+**What remains.** That one write after a stall: until there is output, its client cannot be told from a closed one on a slow link. And by arithmetic, a proof exceeds the leader's limit of 1.2 s from a round trip of about 350 ms.
+
+**Tests.** Those of streams in `CloseDetectorTest`, and `AbandonedWriteTest.writeBesideAConstantWriterOfItsKeyNeedsOneProof` and `writeThatGetsNoProofFailsDefinitely`.
 
 **Expected to fail.** `CloseDetectorTest.streamAfterALagIsProvedBeforeItsFirstWriteExpires`.

@@ -12,6 +12,8 @@
 |---|---|
 | A cursor that counts the tag's rows | A deletion shifts the rows, so the scan would miss one. |
 | Keep the key in the router | A cursor would be valid only on one router, until it restarts. |
+| The same, and begin the tag again where the key is unknown | `SCAN` promises each key exactly once. The cursor also has only 10 spare bits, so two scans would share a key, and one would miss rows. |
+| Return one of the cursor's 1,024 slices in each call | A slice is a hash of the key, so each call still reads all rows. |
 | Order a position's rows by a hash of the key | It rewrites every stored row. |
 
 **Test.** `RespCommandsTest.scanSkipsTheKeysOfATagThatLackThePrefixOfItsPattern`.

@@ -44,4 +44,6 @@ sends over 1.6 MB/s without waiting for replies can be disconnected after a paus
 
 **Tests.** `CloseDetectorTest`, and `AbandonedWriteTest.provisionallyAbandonedWriteIsConfirmedOnlyIfItsCallerStillWaits`.
 
-**Expected to fail.** `CloseDetectorTest.backlogIsNotConfirmedWhileItsRemainderAndItsCloseAreDelayed`.
+**A half-close** behind input that the router has no memory to read stays hidden, because its socket accepts the probe. Only refusing the proof by output would cover it, and that fails every contended bulk loader under memory pressure.
+
+**Expected to fail.** `CloseDetectorTest.backlogIsNotConfirmedWhileItsRemainderAndItsCloseAreDelayed` and `CloseDetectorTest.backlogIsNotConfirmedWhileAHalfCloseWaitsBehindIt`.

@@ -43,4 +43,4 @@ The scripts of the four bugs pass, that of relay-1 also with a timeout of 0.5 s.
 | 600 of 200 kB | 1.4 s | 2.7 s | 1.9 s | |
 
 A conflict behind a backlog, which includes any value above 16 KiB, costs a second transfer of the value and at least 10 ms. The last bytes of a reply can wait for the next reply.
-A steady stream needed [a fourth proof](bug-marker-2.md). Otherwise a connected client gets an error only if its write has a conflict, a failover or a move, while the router has neither memory to read ahead nor a withheld byte for 1.8 s.
+A steady stream needed [a fourth proof, and a leader that waits for it](bug-marker-2.md). Otherwise a connected client gets an error only if its write has a conflict, a failover or a move, while the router has neither memory to read ahead nor a withheld byte for 1.8 s.

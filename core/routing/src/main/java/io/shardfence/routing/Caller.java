@@ -16,6 +16,8 @@ public final class Caller {
     /** 0 until {@link AbandonedWrites} has recorded one of its writes. */
     long id;
 
+    int proofDelayMs;
+
     /** Null unless the abandonment is provisional. */
     private @Nullable Consumer<Runnable> proofExecutor;
 
@@ -26,6 +28,11 @@ public final class Caller {
      */
     public void makeAbandonmentProvisional(Consumer<Runnable> proofExecutor) {
         this.proofExecutor = proofExecutor;
+    }
+
+    /** Sets how long a proof may take, for which a shard then keeps a write's position among those of its key. */
+    public void setProofDelayMs(int delayMs) {
+        proofDelayMs = delayMs;
     }
 
     public void withdrawAbandonment() {

@@ -48,6 +48,8 @@ final class DataOperations {
     private static final String FORGOTTEN_CAUSE = "can no longer tell whether an attempt was applied";
     private static final String OVERTAKEN_CAUSE =
             "may have a write of the key that began after this client closed its output; end a script with QUIT instead";
+    private static final String UNPROVED_CAUSE =
+            "may have a later write of the key, and the router has no proof that this client is still connected";
     private static final String SLOWED_CAUSE =
             "slows the writes to this chunk, which changes faster than it is copied; raise the job's throttle or --server-rate";
     private static final DataResult SHED_RESULT =
@@ -213,9 +215,26 @@ final class DataOperations {
         PendingOperation operation = findOperation(write);
         if (operation == null) {
             env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
-        } else {
+        } else if (operation.caller.isProvisionallyAbandoned()) {
+            operation.pendingProofCount++;
+            int attempt = operation.attempt;
             // The task must not keep the operation's value in memory.
-            operation.caller.runAfterProof(() -> confirmIfAwaited(write, node));
+            operation.caller.runAfterProof(() -> onProof(write, attempt, node));
+        } else {
+            confirmIfAwaited(write, node);
+        }
+    }
+
+    /** A later attempt gets a request of its own. The shard's silence counts only from the confirmation. */
+    private void onProof(WriteId write, int attempt, int node) {
+        PendingOperation operation = findOperation(write);
+        if (operation == null) {
+            return;
+        }
+        operation.pendingProofCount--;
+        if (operation.attempt == attempt) {
+            operation.sentMs = env.scheduler().getNowMs();
+            confirmIfAwaited(write, node);
         }
     }
 
@@ -225,6 +244,7 @@ final class DataOperations {
             cancelOperation(operation);
         }
         if (operation != null && operation.isAwaited(env.scheduler().getNowMs())) {
+            operation.isUnconfirmed = false;
             batcher.addConfirmation(node, write, operation.caller);
         } else {
             env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
@@ -334,8 +354,11 @@ final class DataOperations {
     /** No attempt carries a later time than the last at which its caller is known to have waited. */
     private void addAttempt(int node, PendingOperation operation, Operation.Builder attempt) {
         Caller caller = operation.caller;
-        if (caller.isProvisionallyAbandoned() && (operation.hasShardConflict || operation.hasLocalConflict())) {
-            batcher.addUnconfirmedWrite(node, attempt.build());
+        operation.isUnconfirmed =
+                caller.isProvisionallyAbandoned() && (operation.hasShardConflict || operation.hasLocalConflict());
+        if (operation.isUnconfirmed) {
+            batcher.addUnconfirmedWrite(
+                    node, attempt.setConfirmationDelayMs(caller.proofDelayMs).build());
             return;
         }
         if (caller.abandonmentTimes != null) {
@@ -529,10 +552,11 @@ final class DataOperations {
         for (PendingOperation operation : dueOperations) {
             if (!operation.isAwaited(nowMs)) {
                 String suffix = operation.cancelled ? " (cancelled)" : " (timed out)";
-                failOperation(operation, Status.UNAVAILABLE, operation.failureCause + suffix);
+                String cause = operation.pendingProofCount > 0 ? UNPROVED_CAUSE : operation.failureCause;
+                failOperation(operation, Status.UNAVAILABLE, cause + suffix);
             } else if (!operation.isInFlight()) {
                 sendAttempt(operation, nowMs);
-            } else if (!wasPaused) {
+            } else if (!wasPaused && operation.pendingProofCount == 0) {
                 checkAttemptTimeout(operation, nowMs);
             }
         }

@@ -27,6 +27,10 @@ final class PendingOperation {
     long conflictSequence;
     /** A shard has refused an attempt because another write of the key may have overtaken it. */
     boolean hasShardConflict;
+    /** The latest attempt was sent without a time, and no confirmation has followed it, so no shard can apply it. */
+    boolean isUnconfirmed;
+    /** The requests for a confirmation that wait for a proof of the caller's connection. */
+    int pendingProofCount;
 
     /** Assigned when the operation leaves its queue in {@link SendWindows}. */
     long sequence;
@@ -105,6 +109,6 @@ final class PendingOperation {
     }
 
     boolean mayBeApplied() {
-        return isWrite() && (ambiguousAttemptCount > 0 || isInFlight());
+        return isWrite() && (ambiguousAttemptCount > 0 || (isInFlight() && !isUnconfirmed));
     }
 }

@@ -28,6 +28,8 @@ final class LateWriteGuard {
     private static final long MAX_WAIT_MS = 8_000;
 
     private static final int MAX_BLOCKING_DOUBLINGS = 5;
+    /** Leaves the delayed writes a third of a router's timeout. */
+    private static final long MAX_CONFIRMATION_DELAY_MS = 1_200;
 
     private final ClientReplies replies;
     private final Tracer tracer;
@@ -122,19 +124,19 @@ final class LateWriteGuard {
         return true;
     }
 
-    /** Refuses the attempts whose confirmation is overdue. Each further attempt may delay the others twice as long. */
+    /** Refuses the attempts whose confirmation is overdue. */
     void onTick(long nowMs) {
         for (ByteString key : List.copyOf(queues.keySet())) {
             List<Attempt> overdue = new ArrayList<>();
             boolean isBlocking = false;
             for (var iterator = getQueue(key).descendingIterator(); iterator.hasNext(); ) {
                 Attempt attempt = iterator.next();
-                int doublings = Math.max(0, attempt.pending.operation().getAttempt() - 1);
                 if (isConfirmed(attempt)) {
                     isBlocking = true;
                 } else if (nowMs - attempt.pending.arrivalMs() >= MAX_WAIT_MS
                         || (isBlocking
-                                && attempt.blockingTickCount++ >= 1 << Math.min(MAX_BLOCKING_DOUBLINGS, doublings))) {
+                                && attempt.blockingTickCount++
+                                        >= getMaxBlockingTickCount(attempt.pending.operation()))) {
                     iterator.remove();
                     overdue.add(attempt);
                 }
@@ -142,6 +144,13 @@ final class LateWriteGuard {
             overdue.forEach(this::sendRefusal);
             advanceQueue(key);
         }
+    }
+
+    /** Each further attempt may delay the others twice as long. */
+    private static long getMaxBlockingTickCount(Operation write) {
+        int doublings = Math.min(MAX_BLOCKING_DOUBLINGS, Math.max(0, write.getAttempt() - 1));
+        long delayMs = Math.min(MAX_CONFIRMATION_DELAY_MS, write.getConfirmationDelayMs());
+        return Math.max(1 << doublings, delayMs / ServerNode.TICK_INTERVAL_MS);
     }
 
     private ArrayDeque<Attempt> getQueue(ByteString key) {

@@ -49,7 +49,7 @@ import java.util.function.Consumer;
 
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
 public final class ServerNode implements Endpoint {
-    private static final long TICK_INTERVAL_MS = 20;
+    static final long TICK_INTERVAL_MS = 20;
     private static final long HEARTBEAT_INTERVAL_MS = 500;
     /** Long enough for an acknowledgement to arrive through a relay. */
     private static final long COORDINATOR_SILENCE_TIMEOUT_MS = 4_000;

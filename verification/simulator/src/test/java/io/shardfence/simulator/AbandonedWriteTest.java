@@ -20,6 +20,7 @@ import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -232,6 +233,64 @@ class AbandonedWriteTest {
         moveAllChunks(recipient);
 
         expectSetToAwaitAProof(caller);
+    }
+
+    @Test
+    void writeBesideAConstantWriterOfItsKeyNeedsOneProof() {
+        Caller caller = abandonCaller(router);
+        caller.setProofDelayMs(600);
+        AtomicInteger proofCount = new AtomicInteger();
+        caller.makeAbandonmentProvisional(task -> {
+            proofCount.incrementAndGet();
+            simulation.getScheduler().schedule(500, () -> {
+                caller.withdrawAbandonment();
+                task.run();
+            });
+        });
+        expectNextWriteToSurvive(otherRouter);
+        simulation
+                .getScheduler()
+                .repeat(
+                        10,
+                        () -> otherRouter.client().execute(OPERATION_KIND_SET, KEY, VALUE, TIMEOUT_MS, result -> {}));
+
+        assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.OK);
+        assertThat(proofCount).hasValue(1);
+    }
+
+    @Test
+    void writeThatGetsNoProofFailsDefinitely() {
+        Caller caller = abandonCaller(router);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        expectNextWriteToSurvive(otherRouter);
+
+        DataResult result = simulation.awaitResult(
+                callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, 1_800, callback));
+        caller.withdrawAbandonment();
+        proofWaiters.forEach(Runnable::run);
+
+        assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(result.reason()).contains("no proof");
+        assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).value())
+                .isEqualTo(VALUE);
+    }
+
+    @Test
+    void confirmedWriteWithoutAResultEndsUnknown() {
+        Caller caller = abandonCaller(router);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        expectNextWriteToSurvive(otherRouter);
+        List<DataResult> results = new ArrayList<>();
+        var operation = router.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, TIMEOUT_MS, results::add);
+        simulation.waitUntil("the SET awaits a proof", () -> !proofWaiters.isEmpty());
+        network.addFilter((sender, receiver, lane, message) -> receiver != router.address());
+
+        caller.withdrawAbandonment();
+        proofWaiters.forEach(Runnable::run);
+        operation.cancel();
+        simulation.getScheduler().runFor(100);
+
+        assertThat(results).extracting(DataResult::status).containsExactly(Status.UNKNOWN);
     }
 
     private void expectSetToAwaitAProof(Caller caller) {

@@ -6,10 +6,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.shardfence.routing.Caller;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Output draws no reset.
  *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
+ *
+ * <p>The intervals of the checks overlap, so that a write waits for about one of them at any round trip.
  *
  * <p>It is the first handler of its pipeline, so that it counts the bytes of incomplete TLS records too.
  */
@@ -44,26 +48,32 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** A faster stream is a proof once this many checks have found the socket empty. */
     private static final int FAST_STREAM_CHECK_COUNT = 10;
 
+    /** Leaves the other writes of a stream time for a proof by output, within their timeout. */
+    static final long PROBE_TIMEOUT_MS = Keyspace.TIMEOUT_MS / 2;
+
     private final Channel channel;
+    private final Function<Channel, TcpState> tcpStateReader;
     private final LoopMonitor monitor;
     private final ReplyQueue replies;
     private final Caller caller;
     private final Supplier<Consumer<Caller>> abandonments;
     private final Runnable turnTrigger;
-    /** The tasks that wait for a proof, in order of submission. */
-    private final List<Runnable> waiters = new ArrayList<>();
+    private final Runnable oldestWriteCancellation;
+    /** The tasks for which no proof has begun, in order of submission. */
+    private final List<Runnable> newWaiters = new ArrayList<>();
 
-    private @Nullable PendingProof pendingProof;
+    private final ArrayDeque<PendingProof> pendingProofs = new ArrayDeque<>();
+    private final ArrayDeque<Interval> intervals = new ArrayDeque<>();
+
+    private long proofCount;
     private long readBytes;
     private long pollStartBytes;
     private long suspicionCount;
-    /** The checks of the pending proof at which the router had kept up. */
-    private int keptUpCheckCount;
     /** The receive window may have been closed since the socket last stayed empty. */
     private boolean hasBacklog;
 
-    /** A check has ended without a proof since the socket last stayed empty. */
-    private boolean hasMissedProof;
+    /** Input has gone on while a write waited for a proof, and the socket has not stayed empty since. */
+    private boolean isStreaming;
     /** When a check last found the socket empty, or else when the abandonment began. */
     private long lastEmptyNs;
     /** A close that the router's own lag may have delayed lies before this offset of the input. */
@@ -73,13 +83,25 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private boolean pollCheckScheduled;
     private boolean closed;
 
-    /**
-     * A proof that began when {@code abandonment} was prepared, for the first {@code waiterCount} waiters.
-     *
-     * @param closeOffset an earlier close lies before this offset of the input
-     * @param writeCount the write count of the replies at the beginning
-     */
-    private record PendingProof(Consumer<Caller> abandonment, int waiterCount, long closeOffset, long writeCount) {}
+    /** A proof for the tasks that were submitted before it began. */
+    private final class PendingProof {
+        final long index = proofCount++;
+        final long startNs = getNowNs();
+        final Consumer<Caller> abandonment = abandonments.get();
+        final List<Runnable> waiters = List.copyOf(newWaiters);
+        /** An earlier close lies before this offset of the input. */
+        final long closeOffset = getCloseOffset();
+
+        final long writeCount = replies.getWriteCount();
+        /** The checks at which the router had kept up. */
+        int keptUpCheckCount;
+
+        boolean hasTimedOut;
+
+        boolean hasOutput() {
+            return replies.getWriteCount() > writeCount;
+        }
+    }
 
     /** The state at the start of a check. */
     private record CheckStart(
@@ -88,21 +110,31 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             long readBytes,
             long writeCount,
             boolean isWriting,
-            @Nullable PendingProof proof) {}
+            long proofCount) {
+
+        boolean follows(PendingProof proof) {
+            return proofCount > proof.index;
+        }
+    }
+
+    private record Interval(CheckStart start, long endNs) {}
 
     CloseDetector(
             Channel channel,
-            LoopMonitor monitor,
+            RouterContext router,
             ReplyQueue replies,
             Caller caller,
             Supplier<Consumer<Caller>> abandonments,
-            Runnable turnTrigger) {
+            Runnable turnTrigger,
+            Runnable oldestWriteCancellation) {
         this.channel = channel;
-        this.monitor = monitor;
+        this.tcpStateReader = router.tcpStateReader();
+        this.monitor = router.monitor();
         this.replies = replies;
         this.caller = caller;
         this.abandonments = abandonments;
         this.turnTrigger = turnTrigger;
+        this.oldestWriteCancellation = oldestWriteCancellation;
     }
 
     /** Runs within the poll, and so before the router adopts any time for which this poll would be the proof. */
@@ -128,18 +160,18 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** Returns whether the client sends without waiting for replies, so that a write may need a probe before it arrives. */
     boolean isStreaming() {
-        return hasMissedProof;
+        return isStreaming;
     }
 
     boolean needsProof() {
-        return !waiters.isEmpty();
+        return !newWaiters.isEmpty() || !pendingProofs.isEmpty();
     }
 
     /** Notes that later polls may not show a close. */
     void suspectClose() {
         suspicionCount++;
         if (!closed && !caller.isProvisionallyAbandoned()) {
-            lastEmptyNs = channel.eventLoop().ticker().nanoTime();
+            lastEmptyNs = getNowNs();
             abandonProvisionally(abandonments.get());
         }
     }
@@ -149,11 +181,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         if (!caller.isProvisionallyAbandoned()) {
             return;
         }
-        if (pendingProof == null && needsProof()) {
-            pendingProof =
-                    new PendingProof(abandonments.get(), waiters.size(), getCloseOffset(), replies.getWriteCount());
-            keptUpCheckCount = 0;
-            replies.writeProbe();
+        if (!checkScheduled) {
+            startProof();
         }
         CheckStart start = captureState();
         if (start.isReading() && !hasBacklog && !pollCheckScheduled) {
@@ -172,14 +201,25 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         closed = true;
         hasBacklog = false;
         caller.finalizeAbandonment();
-        finishProof(waiters.size());
+        finishAllProofs();
+    }
+
+    /** Only the oldest proof spends a probe, which then serves all that are pending. */
+    private void startProof() {
+        if (!newWaiters.isEmpty()) {
+            pendingProofs.add(new PendingProof());
+            newWaiters.clear();
+        }
+        if (!pendingProofs.isEmpty() && !pendingProofs.element().hasOutput()) {
+            replies.writeProbe();
+        }
     }
 
     private void abandonProvisionally(Consumer<Caller> abandonment) {
         caller.withdrawAbandonment();
         abandonment.accept(caller);
         caller.makeAbandonmentProvisional(task -> {
-            waiters.add(task);
+            newWaiters.add(task);
             turnTrigger.run();
         });
     }
@@ -191,7 +231,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
                 readBytes,
                 replies.getWriteCount(),
                 replies.isWriting(),
-                pendingProof);
+                proofCount);
     }
 
     /** If one poll reads all that arrived while reading was off, the window has never closed. */
@@ -202,43 +242,87 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** The checks are 10 to 20 ms apart, and one of them ends the interval. */
     private void startInterval(CheckStart start) {
-        Runnable endInterval = () -> {
+        long intervalMs = getIntervalMs(tcpStateReader.apply(channel));
+        // A proof by output may wait one interval for its probe, and a busy socket is not empty at every check.
+        caller.setProofDelayMs((int) (2 * (intervalMs + FAST_STREAM_CHECK_COUNT * MIN_INTERVAL_MS)));
+        long checkCount = intervalMs / MIN_INTERVAL_MS;
+        long delayNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / checkCount;
+        intervals.add(new Interval(start, getNowNs() + checkCount * delayNs));
+        Runnable awaitPoll = () -> {
             CheckStart lastPollStart = captureState();
-            monitor.runAfterNextPoll(() -> checkInterval(start, lastPollStart));
+            CheckStart intervalStart = removeEndedIntervals();
+            monitor.runAfterNextPoll(() -> runCheck(intervalStart, lastPollStart));
         };
-        var unused = channel.eventLoop()
-                .schedule(endInterval, getIntervalMs(TcpState.readState(channel)), TimeUnit.MILLISECONDS);
+        var unused = channel.eventLoop().schedule(awaitPoll, delayNs, TimeUnit.NANOSECONDS);
     }
 
-    /** The last poll has shown how the client's kernel reacted to all that the router had done before {@code start}. */
-    private void checkInterval(CheckStart start, CheckStart lastPollStart) {
+    /** Returns the start of the latest, or null if none has ended. */
+    private @Nullable CheckStart removeEndedIntervals() {
+        CheckStart start = null;
+        while (!intervals.isEmpty() && intervals.element().endNs() - getNowNs() <= 0) {
+            start = intervals.remove().start();
+        }
+        return start;
+    }
+
+    private void runCheck(@Nullable CheckStart intervalStart, CheckStart lastPollStart) {
         checkScheduled = false;
         if (caller.isProvisionallyAbandoned() && isClientReachable()) {
-            PendingProof proof = pendingProof;
-            boolean keepsUp = checkLag(hasStayedEmpty(lastPollStart));
-            boolean isProofChecked = proof != null && proof.equals(start.proof());
-            boolean isLiveStream = isProofChecked
-                    && keepsUp
-                    && start.isReading()
-                    && (readBytes - start.readBytes() < MAX_STREAM_BYTES
-                            || ++keptUpCheckCount >= FAST_STREAM_CHECK_COUNT);
-            if (hasStayedEmpty(start)) {
-                withdrawAbandonment();
-            } else if (proof != null
-                    && (isLiveStream || isComplete(proof, start, readBytes - lastPollStart.readBytes()))) {
-                abandonProvisionally(proof.abandonment());
-                finishProof(proof.waiterCount());
-            } else if (isProofChecked && start.isReading()) {
-                hasMissedProof = true;
+            boolean isSocketEmpty = hasStayedEmpty(lastPollStart);
+            boolean keepsUp = checkLag(isSocketEmpty);
+            if (intervalStart != null) {
+                checkInterval(intervalStart, lastPollStart, keepsUp);
+            }
+            if (isSocketEmpty && !keepsUp) {
+                checkProbeTimeout();
             }
         }
         startChecks();
     }
 
+    /** The last poll has shown how the client's kernel reacted to all that the router had done before {@code start}. */
+    private void checkInterval(CheckStart start, CheckStart lastPollStart, boolean keepsUp) {
+        if (hasStayedEmpty(start)) {
+            withdrawAbandonment();
+            return;
+        }
+        for (PendingProof proof : pendingProofs) {
+            if (start.follows(proof) && start.isReading()) {
+                isStreaming = true;
+                proof.keptUpCheckCount += keepsUp ? 1 : 0;
+            }
+        }
+        long lastPollBytes = readBytes - lastPollStart.readBytes();
+        while (!pendingProofs.isEmpty()
+                && ((keepsUp && isLiveStream(pendingProofs.element(), start))
+                        || isComplete(pendingProofs.element(), start, lastPollBytes))) {
+            PendingProof proof = pendingProofs.remove();
+            abandonProvisionally(proof.abandonment);
+            proof.waiters.forEach(Runnable::run);
+            turnTrigger.run();
+        }
+    }
+
+    /**
+     * After a lag only output can prove a slow stream in time. Without a probe, all its waiting writes would expire, so the
+     * oldest fails early, and its reply is that output.
+     */
+    private void checkProbeTimeout() {
+        PendingProof proof = pendingProofs.peek();
+        if (proof != null
+                && !proof.hasOutput()
+                && !proof.hasTimedOut
+                && getNowNs() - proof.startNs >= TimeUnit.MILLISECONDS.toNanos(PROBE_TIMEOUT_MS)) {
+            proof.hasTimedOut = true;
+            oldestWriteCancellation.run();
+        }
+    }
+
     /** Returns whether the socket is empty, and all input has arrived that the router's own lag may have delayed. */
     private boolean checkLag(boolean isSocketEmpty) {
-        long nowNs = channel.eventLoop().ticker().nanoTime();
+        long nowNs = getNowNs();
         if (monitor.hasLagged() || nowNs - lastEmptyNs >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_LAG_MS)) {
             laggedCloseOffset = getCloseOffset();
         }
@@ -248,12 +332,20 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         return isSocketEmpty && readBytes > laggedCloseOffset;
     }
 
+    private boolean isLiveStream(PendingProof proof, CheckStart start) {
+        return start.follows(proof)
+                && start.isReading()
+                && (readBytes - start.readBytes() < MAX_STREAM_BYTES
+                        || proof.keptUpCheckCount >= FAST_STREAM_CHECK_COUNT);
+    }
+
     private boolean isComplete(PendingProof proof, CheckStart start, long lastPollBytes) {
         // A close with unread output is a reset too.
-        boolean hasOutput = start.writeCount() > proof.writeCount() || (start.isWriting() && replies.isWriting());
+        boolean hasOutput = start.writeCount() > proof.writeCount
+                || (start.follows(proof) && start.isWriting() && replies.isWriting());
         // A half-closed socket accepts output, so the input goes first while there is more to read.
         boolean isReadingBacklog = channel.config().isAutoRead() && lastPollBytes >= MIN_BACKLOG_BYTES;
-        return readBytes > proof.closeOffset() || (hasOutput && !isReadingBacklog);
+        return readBytes > proof.closeOffset || (hasOutput && !isReadingBacklog);
     }
 
     private boolean hasStayedEmpty(CheckStart start) {
@@ -264,27 +356,33 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** A link that loses acknowledgments would lose a close or a reset too. */
     private boolean isClientReachable() {
-        TcpState state = TcpState.readState(channel);
+        TcpState state = tcpStateReader.apply(channel);
         return state.isEstablished()
                 && (!state.hasUnacknowledgedOutput() || state.acknowledgmentAgeMs() < getIntervalMs(state));
     }
 
     private void withdrawAbandonment() {
         caller.withdrawAbandonment();
-        hasMissedProof = false;
+        isStreaming = false;
         laggedCloseOffset = 0;
         if (hasBacklog || needsProof()) {
             hasBacklog = false;
-            finishProof(waiters.size());
+            finishAllProofs();
         }
     }
 
-    private void finishProof(int waiterCount) {
-        pendingProof = null;
-        List<Runnable> tasks = List.copyOf(waiters.subList(0, waiterCount));
-        waiters.subList(0, waiterCount).clear();
+    private void finishAllProofs() {
+        List<Runnable> tasks = new ArrayList<>();
+        pendingProofs.forEach(proof -> tasks.addAll(proof.waiters));
+        tasks.addAll(newWaiters);
+        pendingProofs.clear();
+        newWaiters.clear();
         tasks.forEach(Runnable::run);
         turnTrigger.run();
+    }
+
+    private long getNowNs() {
+        return channel.eventLoop().ticker().nanoTime();
     }
 
     private long getCloseOffset() {

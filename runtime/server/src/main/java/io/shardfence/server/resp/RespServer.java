@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A server's router: speaks RESP as one standalone Redis server, on the node's event loop. */
@@ -49,6 +50,7 @@ public final class RespServer {
             MemoryBudget budget,
             SocketBudget sockets,
             Keyspace keyspace,
+            Function<Channel, TcpState> tcpStateReader,
             @Nullable String password) {
         this.router = new RouterContext(
                 keyspace,
@@ -56,7 +58,8 @@ public final class RespServer {
                 new TurnQueue(executor),
                 budget,
                 new MemoryBudget(executor, MAX_TRANSFER_BYTES, warning -> {}),
-                new ClosedConnections(budget.getLimitBytes()));
+                new ClosedConnections(budget.getLimitBytes()),
+                tcpStateReader);
         this.sockets = sockets;
         this.password = password;
         this.maxConnectionCount = password == null
@@ -74,7 +77,7 @@ public final class RespServer {
             SocketBudget sockets,
             ClusterClient client,
             @Nullable String password) {
-        this(executor, budget, sockets, Keyspace.create(client), password);
+        this(executor, budget, sockets, Keyspace.create(client), TcpState::readState, password);
     }
 
     /** Serves {@code channel}, which must run on the client's event loop. */

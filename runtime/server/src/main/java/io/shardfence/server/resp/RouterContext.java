@@ -1,7 +1,9 @@
 package io.shardfence.server.resp;
 
+import io.netty.channel.Channel;
 import io.shardfence.transport.MemoryBudget;
 import io.shardfence.transport.TurnQueue;
+import java.util.function.Function;
 
 /**
  * What the connections of one router share.
@@ -14,4 +16,5 @@ record RouterContext(
         TurnQueue turns,
         MemoryBudget memoryBudget,
         MemoryBudget transferBudget,
-        ClosedConnections closedConnections) {}
+        ClosedConnections closedConnections,
+        Function<Channel, TcpState> tcpStateReader) {}

@@ -223,6 +223,62 @@ class CloseDetectorTest {
         assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
     }
 
+    /** No reply leaves here, so there is no probe. */
+    @ParameterizedTest
+    @CsvSource({"16, 25, 200000", "40, 7, 20000", "80, 7, 20000", "150, 7, 20000", "80, 20, 70000"})
+    void eachWriteOfAStreamWaitsForAboutOneInterval(long roundTripMs, long gapMs, int valueBytes) {
+        connection.roundTripMs = roundTripMs;
+        long maxWaitMs = 3 * roundTripMs + 250;
+
+        for (int writeCount = 1; writeCount * gapMs < 2 * maxWaitMs; writeCount++) {
+            connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(valueBytes)));
+            connection.runLoop(gapMs);
+
+            assertThat((writeCount - keyspace.getPendingCount()) * gapMs).isLessThan(maxWaitMs);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 80})
+    void streamAfterALagLosesOnlyItsFirstWrite(long roundTripMs) {
+        connection.roundTripMs = roundTripMs;
+        keyspace.failsCancelledWrites = true;
+        connection.stallLoop(LoopMonitor.MIN_LAG_MS);
+
+        // 1.5 s, which is less than the timeout of a write.
+        String output = streamWritesAndReadReplies(300);
+
+        assertThat(output).startsWith("-UNAVAILABLE").contains(OK.repeat(150));
+        assertThat(keyspace.cancelledCount).isOne();
+    }
+
+    @Test
+    void streamThatNeededAProofBeforeALagLosesNoWrite() {
+        keyspace.failsCancelledWrites = true;
+        String output = streamWritesAndReadReplies(20);
+        keyspace.contendedKeys.clear();
+        output += streamWritesAndReadReplies(20);
+        keyspace.contendedKeys.add("contended");
+
+        connection.stallLoop(LoopMonitor.MIN_PAUSE_MS);
+
+        assertThat(output + streamWritesAndReadReplies(100)).startsWith(OK.repeat(130));
+    }
+
+    /** The router has no memory to read the input before the half-close, and the socket accepts the probe. */
+    @Test
+    void backlogIsNotConfirmedWhileAHalfCloseWaitsBehindIt() {
+        preventReadingAhead();
+        connection.exchangeBytes("PING\n" + PIPELINE.repeat(20));
+
+        connection.runLoop(PROOF_MS);
+        int confirmedCount = keyspace.getPendingCount();
+        assertThat(connection.channel.config().isAutoRead()).isFalse();
+        connection.sendLastBytes(PIPELINE);
+
+        KnownBugs.expectFailure("wire-2", () -> assertThat(confirmedCount).isZero());
+    }
+
     @Test
     void streamAfterALagIsProvedBeforeItsFirstWriteExpires() {
         connection.stallLoop(LoopMonitor.MIN_LAG_MS);
@@ -276,6 +332,15 @@ class CloseDetectorTest {
             connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(20_000)));
             connection.runLoop(5);
         }
+    }
+
+    private String streamWritesAndReadReplies(int count) {
+        StringBuilder output = new StringBuilder();
+        for (int index = 0; index < count; index++) {
+            streamWrites(1);
+            output.append(connection.readReplies());
+        }
+        return output.toString();
     }
 
     private void preventReadingAhead() {

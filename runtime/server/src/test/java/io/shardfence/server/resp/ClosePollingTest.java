@@ -48,6 +48,7 @@ class ClosePollingTest {
                 new MemoryBudget(group.next(), 512 << 20, warning -> {}),
                 SocketBudget.createUnlimited(),
                 keyspace,
+                TcpState::readState,
                 null);
         address = (InetSocketAddress) new ServerBootstrap()
                 .group(group)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -18,6 +19,8 @@ final class TestConnection {
     final RespServer server;
     final MemoryBudget budget;
     final EmbeddedChannel channel = new EmbeddedChannel();
+    /** What the kernel reports. Bytes arrive without a delay in any case. */
+    long roundTripMs;
 
     TestConnection(long seed, String password) {
         this(seed, password, 512 << 20);
@@ -27,7 +30,8 @@ final class TestConnection {
         keyspace = new FakeKeyspace(seed);
         channel.freezeTime();
         budget = new MemoryBudget(channel.eventLoop(), budgetBytes, warning -> {});
-        server = new RespServer(channel.eventLoop(), budget, SocketBudget.createUnlimited(), keyspace, password);
+        server = new RespServer(
+                channel.eventLoop(), budget, SocketBudget.createUnlimited(), keyspace, this::getTcpState, password);
         server.acceptConnection(channel);
     }
 
@@ -100,5 +104,10 @@ final class TestConnection {
 
     String runCommand(String... arguments) {
         return exchangeBytes(encodeCommand(arguments));
+    }
+
+    private TcpState getTcpState(Channel socket) {
+        return new TcpState(
+                socket.isActive(), TimeUnit.MILLISECONDS.toMicros(roundTripMs), false, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }
