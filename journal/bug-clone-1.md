@@ -23,4 +23,4 @@ The model now lets either of two processes get any message. Only the second caus
 
 **Cost.** After a reboot, a peer with a half-open connection needs one more handshake, or 1 s if it cannot dial the node. A server of single replicas that reaches no peer opens its ports 3 s later.
 
-**Tests.** `DuplicateNodeTest`, and `RecoveryTest.voteIsNotGrantedIfItsIncarnationEndsBeforeItIsDurable`.
+**Tests.** `DuplicateNodeTest`, `DuplicateProcessTest`, and `RecoveryTest.voteIsNotGrantedIfItsIncarnationEndsBeforeItIsDurable`.

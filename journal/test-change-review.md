@@ -245,3 +245,28 @@ The new cases for a file's owner in `DurableFilesTest` and `CatalogTest` can fai
 
 `QueryLoadTest.stopAndStatusOvertakePagesThatWereRequestedEarlier` failed when an unrelated flush shifted the random network delays: a page was confirmed and built before the status had arrived. Its links now have one fixed delay,
 and its assertions are unchanged. A second model ran both over 50 seeds: the old test failed 44 times, the new one never, and with a single queue both always failed.
+
+## Every file that lost lines from 0.5.0 to 0.6.0
+
+**Method.** A model that wrote none of the changes read the diff of all 74 tests, fixtures, checkers, simulator files, models and test scripts that lost lines between 3498a5c2 and 7d9cffe6,
+without relying on the reviews above. It also read the additions to the other existing files of the simulator, the fakes, the model's bounds and the black-box check. The restorations have had no second review.
+
+**Result.** No timeout was raised. Seven checks had become weaker, and are restored. All pass, so none hid a bug. The two gaps of the previous section are closed.
+
+| Change | Verdict |
+|---|---|
+| A leader that contradicts a committed entry failed a Raft test or a seed only once the follower began its rebuild | **Weaker, and restored.** 0.5.0 threw at the first such append, and a leader that commits nothing causes no rebuild. Any reply that reports a divergence now fails, unless the test has rolled disks back. |
+| `ShardInvariants` exempts every copy that an entry has failed | **Weaker, and restored.** It trusted the product's reason. Some replica must now have had a gap. A planted bug that fails whole copies passed seeds 1 to 40, and now fails seed 1. |
+| `BackupWorkload` takes a full backup if a shard denies its base | **Weaker, and restored.** No seed loses an entry, so that is now a violation. A planted bug that denies a quarter of the bases passed seeds 1 to 40, and now fails seed 3. |
+| `LostFounderTest` replaces `OperatorRecoveryTest` | **Weaker, and restored.** No case removed the founder and then trusted the disks. |
+| `SnapshotTest` waits 10 ms after a group's removal | **Weaker, and restored.** The group and its rows must be gone at once. Only the removal's marker awaits the log's sync. |
+| `BackupRestoreTest` looks for leftover files only after `close` | **Slightly weaker, and restored.** |
+| `AdminRoutesTest` exempts every command that ends in `_backup_operation` | **Slightly weaker, and restored.** It names the two records. |
+| Every eighth seed and seeds 501 to 1,000 have other faults | **Another workload, which stays,** because it only adds kinds of fault. Seeds 1 to 64 and 501 to 1,000 passed once with the additions disabled. |
+| `StoreReplacementTest.damagedLogIsKept…` has another kill order, and waits for a leader | **Follows a weaker product, and cannot be restored.** The old order [can need an operator](bug-consensus-8.md#the-remainder). `truncatedLogBesideKilledPeers…` has that order, and requires every row after the remedy. |
+| `DirectiveSenderTest` compares sequences, not action counts | **As strict.** It fails without the check of the term. |
+| `rollback.pml` drops the races `volatile-rollback` and `deposed-leader-lists` | **Stricter,** by reading. Both concerned the replaced counts, and `RollbackIsFenced` has lost its two exceptions. |
+| `tables.pml` checks the rows at the commit, not at the confirmation | **As strict.** Each of the five short bounds runs with one entry for both, as before, and also with three. |
+| `TableCopyTest`, `RecoveryTest`, `JobActionsTest`, `CommandActionsTest`, `RegressionTest`, `RespHalfCloseTest` and `SyncOrderTest` expect other results | **They follow fixes,** and assert the new results as exactly. The checker no longer excuses another outcome after `invalid`. |
+| `RollbackDetectorTest` had no lost version of data directory 5 with the same placement | **Closed.** The new case restores disks, and fails if every such version counts as a rollback. |
+| [clone-1](bug-clone-1.md) had no test on real processes | **Closed** by `DuplicateProcessTest`, which took 13 s on a loaded machine, and fails if `ProcessArbiter` accepts every process. Its router's timeout is 60 s, so it does not bound a stall, but it also requires the copy to exit. |

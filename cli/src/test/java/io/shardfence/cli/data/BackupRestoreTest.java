@@ -172,6 +172,7 @@ class BackupRestoreTest {
             FutureTask<BackupSet> download =
                     new FutureTask<>(() -> backup.writeSnapshots(List.of(client), cut, status, "download"));
             Thread thread = new Thread(download);
+            String[] lockFiles = directory.toFile().list();
             signalServers("STOP");
             try {
                 thread.start();
@@ -180,6 +181,7 @@ class BackupRestoreTest {
                 thread.interrupt();
 
                 assertThatThrownBy(download::get).hasCauseInstanceOf(InterruptedException.class);
+                assertThat(directory.toFile().list()).containsExactly(lockFiles);
             } finally {
                 signalServers("CONT");
             }

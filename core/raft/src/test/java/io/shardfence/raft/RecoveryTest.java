@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.protocol.wire.DiskEvidence;
 import io.shardfence.protocol.wire.DiskStatus;
+import io.shardfence.protocol.wire.RaftAppend;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMembership;
 import io.shardfence.protocol.wire.RaftMessage;
@@ -370,6 +371,22 @@ class RecoveryTest {
         cluster.startNode(2, oldDisk);
         cluster.network.unblockAllLinks();
         return cluster;
+    }
+
+    @Test
+    void contradictionThatCausesNoRebuildFailsATestThatAllowsNoLoss() {
+        TestCluster cluster = TestCluster.createFormed(3);
+        RaftGroup leader = cluster.getReplica(1);
+        RaftAppend.Builder append = RaftAppend.newBuilder()
+                .setLeadershipId(leader.getAppliedLeadershipId())
+                .setPreviousIndex(leader.getAppliedIndex())
+                .setPreviousTerm(leader.getAppliedLeadershipId() ^ 1);
+
+        assertThatThrownBy(() -> {
+                    cluster.deliverMessage(1, 2, leader.createMessage().setAppend(append));
+                    cluster.scheduler.runFor(1);
+                })
+                .hasMessage("a leader contradicts a committed entry of node 2");
     }
 
     @Test

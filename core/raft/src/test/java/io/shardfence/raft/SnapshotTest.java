@@ -395,10 +395,12 @@ class SnapshotTest {
         TestCluster cluster = createWithLaggingNode();
         cluster.getNode(2).host.getNodeStore().put(new byte[] {1}, new byte[] {2});
         cluster.getNode(2).host.removeGroup(GROUP);
-        cluster.scheduler.runFor(10);
 
-        assertThat(cluster.getNode(2).stateStore.getKeyCount()).isEqualTo(1);
         assertThat(cluster.getNode(2).host.getGroups()).isEmpty();
+        // The second key marks the removal until the log has synced it.
+        assertThat(cluster.getNode(2).stateStore.getKeyCount()).isEqualTo(2);
+        cluster.scheduler.runFor(10);
+        assertThat(cluster.getNode(2).stateStore.getKeyCount()).isEqualTo(1);
     }
 
     @Test

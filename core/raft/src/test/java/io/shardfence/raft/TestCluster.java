@@ -41,6 +41,13 @@ final class TestCluster implements Tracer {
         this.options = options;
         scheduler = new FakeScheduler(seed);
         network = new FakeNetwork(scheduler);
+        dropMessages((sender, receiver, message) -> {
+            GroupHistory.checkCondition(
+                    !message.getAppendReply().getDiverged()
+                            || getHistory(message.getGroup()).allowsDivergence(),
+                    "a leader contradicts a committed entry of node " + sender);
+            return false;
+        });
         IntStream.rangeClosed(1, nodeCount).forEach(id -> startNode(id, new FakeDisk(scheduler)));
     }
 

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,8 +48,8 @@ class AdminRoutesTest {
     void everyCommandAndQueryHasARoute() {
         Stream<String> commands = getKinds(Command.getDescriptor())
                 // Nodes write these audit records themselves.
-                .filter(kind ->
-                        !kind.equals("step_down") && !kind.equals("trust_disks") && !kind.endsWith("_backup_operation"))
+                .filter(kind -> !Set.of("step_down", "trust_disks", "begin_backup_operation", "end_backup_operation")
+                        .contains(kind))
                 .map(kind -> "command." + kind);
         Stream<String> queries = getKinds(AdminRequest.getDescriptor()).filter(kind -> !kind.equals("command"));
 

@@ -48,9 +48,17 @@ class LostFounderTest {
                 .contains("shard 4 cannot form without " + founder.getInfo().getName(), "removed");
     }
 
-    @Test
-    void shardFormsWhenTheFounderIsRemoved() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shardFormsWhenTheFounderIsRemoved(boolean needsTrust) {
+        cluster.getNetwork()
+                .addFilter((sender, receiver, lane, message) -> !needsTrust || !message.hasFormationPermit());
         removeFounder();
+        if (needsTrust) {
+            simulation.getScheduler().runFor(10_000);
+            assertThat(isForming()).isTrue();
+            listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
+        }
 
         simulation.waitUntil("the founder has left", () -> !cluster.getMembers().contains(founder));
         assertThat(simulation.readStatus().getServingShardCount()).isEqualTo(5);

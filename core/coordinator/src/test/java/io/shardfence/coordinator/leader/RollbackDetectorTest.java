@@ -11,8 +11,10 @@ import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.Settings;
@@ -110,6 +112,31 @@ class RollbackDetectorTest {
         cluster.scheduler.runFor(10_000);
 
         assertThat(cluster.getStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
+    }
+
+    /** The servers report a later version of data directory 5 than the last one that the coordinators have. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostVersionOfDataDirectory5IsARollbackOnlyIfItsPlacementDiffers(boolean placementDiffers) {
+        LegacyPlacement kept =
+                LegacyPlacement.newBuilder().setVersion(1).setHash(7).build();
+        ClusterSpec.Builder spec = Specs.createSpec(3, 8, 0);
+        spec.getTopologyBuilder().setLegacyPlacement(kept);
+        CoordinatorCluster upgraded = new CoordinatorCluster(spec);
+        Map<Integer, FakeDisk> oldDisks = upgraded.copyDisks();
+        upgraded.runSuccessfully(Commands.createMaintenance("begin", "node-4", 60_000));
+        upgraded.scheduler.runFor(1_000);
+        long lostVersion = upgraded.getView().getTopology().getVersion();
+
+        upgraded.restartCoordinators(oldDisks);
+        upgraded.shards.heartbeatEditor = (topology, heartbeat) -> heartbeat
+                .clearPlacementDecision()
+                .setLegacyPlacement(kept.toBuilder().setVersion(lostVersion).setHash(placementDiffers ? 8 : 7));
+        upgraded.scheduler.runFor(10_000);
+
+        assertThat(upgraded.getStatus().getIdleReason().equals(ClusterState.ROLLBACK_REASON))
+                .isEqualTo(placementDiffers);
+        assertThat(upgraded.getView().getTopology().getVersion() > lostVersion).isEqualTo(!placementDiffers);
     }
 
     @Test

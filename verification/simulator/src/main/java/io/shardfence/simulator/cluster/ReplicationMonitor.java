@@ -10,6 +10,7 @@ import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class ReplicationMonitor {
     private final Long2ObjectOpenHashMap<ShardStep> shardSteps = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap lastPositions = new Long2LongOpenHashMap();
     private final Long2IntOpenHashMap leaders = new Long2IntOpenHashMap();
+    private final LongOpenHashSet copyIdsWithGap = new LongOpenHashSet();
     private final CopiedRows copiedRows = new CopiedRows();
 
     private record CoordinatorStep(long term, CoordinatorAction action, boolean accepted) {}
@@ -50,6 +52,7 @@ final class ReplicationMonitor {
 
     void onShardEntry(SimulatedNode node, int shard, long index, ShardEntry entry, boolean accepted) {
         ShardState state = Objects.requireNonNull(node.findShardState(shard));
+        checkCopyFailure(state, entry, accepted);
         ShardStep step = new ShardStep(entry, accepted, computeStateDigest(state));
         if (checkAgreement(
                 node, shard, index, index, shardSteps.putIfAbsent(index << GROUP_BITS | shard, step), step)) {
@@ -64,7 +67,26 @@ final class ReplicationMonitor {
         for (RaftMessage message : batch.getMessagesList()) {
             if (message.hasAppend()) {
                 checkLeader(sender, message.getGroup(), message.getTerm());
+            } else if (message.getAppendReply().getDiverged()) {
+                throw new Violation(
+                        "ReplicasAgree",
+                        "a leader of group " + message.getGroup() + " contradicts a committed entry of " + sender);
             }
+        }
+    }
+
+    /** The invariant ExactCopy exempts a copy that an entry has failed, so that entry needs a gap on some replica. */
+    private void checkCopyFailure(ShardState state, ShardEntry entry, boolean accepted) {
+        for (Copy copy : state.getCopies().getAll()) {
+            if (state.getCopies().findGap(copy.getId()) != null) {
+                copyIdsWithGap.add(copy.getId());
+            }
+        }
+        if (accepted && entry.hasFailedCopyId() && !copyIdsWithGap.contains(entry.getFailedCopyId())) {
+            throw new Violation(
+                    "ExactCopy",
+                    "shard " + state.getShard() + " failed copy " + entry.getFailedCopyId()
+                            + ", although no replica had a gap");
         }
     }
 

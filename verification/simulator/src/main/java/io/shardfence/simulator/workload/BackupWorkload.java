@@ -103,9 +103,10 @@ public final class BackupWorkload {
                     ? cut.refineShards(new ChunkSpace(cluster.getTopology().getChunkCount()))
                     : cut.shards();
             if (cut.oneInstant() && claimsEveryChunkOnce()) {
-                if (!ClusterCut.continuesBase(cuts, baseCuts)) {
-                    baseCuts = List.of();
-                    baseRowVersion = 0;
+                if (!baseCuts.isEmpty() && !ClusterCut.continuesBase(cuts, baseCuts)) {
+                    throw new Violation(
+                            "IncrementIsExact",
+                            "backup " + id + " does not continue its base, although no entry was lost");
                 }
                 pendingCount = cuts.size();
                 cuts.forEach(shard -> pollUpload(shard, Draws.pickOne(random, shard.getNodesList())));
