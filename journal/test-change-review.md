@@ -270,3 +270,8 @@ without relying on the reviews above. It also read the additions to the other ex
 | `TableCopyTest`, `RecoveryTest`, `JobActionsTest`, `CommandActionsTest`, `RegressionTest`, `RespHalfCloseTest` and `SyncOrderTest` expect other results | **They follow fixes,** and assert the new results as exactly. The checker no longer excuses another outcome after `invalid`. |
 | `RollbackDetectorTest` had no lost version of data directory 5 with the same placement | **Closed.** The new case restores disks, and fails if every such version counts as a rollback. |
 | [clone-1](bug-clone-1.md) had no test on real processes | **Closed** by `DuplicateProcessTest`, which took 13 s on a loaded machine, and fails if `ProcessArbiter` accepts every process. Its router's timeout is 60 s, so it does not bound a stall, but it also requires the copy to exit. |
+
+## Since 0.6.0
+
+`MetricsTest.deadServerLeavesNoSpareReplica` failed once on a busy machine. It required the coordinator to call a killed server dead before any shard leader did. By reading, the coordinator ignores the close of a server
+whose heartbeats were just relayed, and waits up to 2 s for the last one to expire. The test first got the usual timeout of 2 minutes, which a second model found too loose. It now waits 5 s.

@@ -6,8 +6,10 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -40,9 +42,11 @@ class MetricsTest {
         cluster.killNode(getServerName());
 
         TestCluster.waitUntil("no spare replica", () -> scrapeLeader().contains("spare_replicas{group=\"shard 0\"} 0"));
-        // A shard leader suspects the server at once. The coordinator waits for a relayed heartbeat to expire.
+        // The coordinator waits up to 2 s for a relayed heartbeat to expire.
         String deadServerSample = "shardfence_node_alive{node=\"" + getServerName() + "\"} 0";
-        TestCluster.waitUntil("a dead server", () -> scrapeLeader().contains(deadServerSample));
+        Awaitility.await("a dead server")
+                .atMost(Duration.ofSeconds(5))
+                .until(() -> scrapeLeader().contains(deadServerSample));
     }
 
     @Test
