@@ -19,6 +19,7 @@ byte maxElections = 2;     /* after it */
 byte maxRestarts = 1;
 byte campaigners = 31;     /* bit set */
 bool trustsDisks;
+bool evictsBranches;       /* a log names only its newest branch, and a node restarts before its snapshot */
 byte earlyNodes;           /* bit set: their snapshots precede everything */
 
 mtype = {
@@ -29,6 +30,7 @@ mtype = {
 mtype = {
   term_identifies_entry,    /* logs match if their terms and indexes do */
   late_log_wins_vote,       /* a vote compares only the ends of the logs */
+  evicted_branch_matches,   /* a vote assumes that a log has every branch before those that it names */
   restarted_peer_wins,      /* a trusted replica yields to a log that has committed nothing since its start */
   unconfirmed_branch_serves /* a leader serves once it alone knows that its branch is committed */
 };
@@ -37,6 +39,7 @@ typedef Entry {
   byte term;
   byte index;
   byte ancestors; /* bit set of entries, itself included */
+  byte branch;    /* the newest one in this log, or 0 */
   byte confirmed  /* the newest branch that this log calls committed */
 }
 typedef Replica {
@@ -70,6 +73,12 @@ bool isAllowed, needsBranch;
 /* Divergence.isSameHistory */
 #define hasCommittedBranches(logId, n) \
   ((entries[replicas[n].commit].ancestors & branches & ~entries[logId].ancestors) == 0 || HAS_RACE(late_log_wins_vote))
+/* Divergence.isProvedSameHistory */
+#define newestBranch(logId) entries[logId].branch
+#define namesCommittedBranch(logId, n) \
+  (newestBranch(replicas[n].commit) == 0 || newestBranch(replicas[n].commit) == newestBranch(logId) \
+   || (HAS_RACE(evicted_branch_matches) \
+       && entries[newestBranch(replicas[n].commit)].index < entries[newestBranch(logId)].index))
 
 #define ACTION(guard, effect) \
   d_step { (guard) -> effect; each = 0; count = 0; isAllowed = false; needsBranch = false }
@@ -79,6 +88,7 @@ inline appendEntry(n) {
   entries[entryCount].index = entries[replicas[n].log].index + 1;
   entries[entryCount].ancestors = entries[replicas[n].log].ancestors | BIT(entryCount);
   entries[entryCount].confirmed = entries[replicas[n].log].confirmed;
+  entries[entryCount].branch = (CONTAINS(branches, entryCount) -> entryCount : newestBranch(replicas[n].log));
   replicas[n].log = entryCount;
   entryCount++
 }
@@ -108,7 +118,7 @@ inline Elect(n, electors) {
     if
     :: CONTAINS(electors, each) ->
        isAllowed = isAllowed && isAtLeastAsNew(replicas[n].log, replicas[each].log) &&
-           hasCommittedBranches(replicas[n].log, each)
+           (evictsBranches -> namesCommittedBranch(replicas[n].log, each) : hasCommittedBranches(replicas[n].log, each))
     :: else
     fi
   }
@@ -258,6 +268,7 @@ inline RestoreVolumes() {
     replicas[each].log = snapshots[each].log;
     replicas[each].commit = snapshots[each].commit;
     replicas[each].heardNodes = BIT(each);
+    replicas[each].ownBranch = 0;
     replicas[each].isLeader = false;
     replicas[each].hasServed = false;
     snapshots[each].term = 0;
@@ -272,7 +283,7 @@ inline RestoreVolumes() {
 proctype Node(byte n) {
   do
   :: ACTION(replicas[n].isLeader && replicas[n].commit != replicas[n].log, Commit(n))
-  :: ACTION(restartCount < maxRestarts && isRestored, Restart(n))
+  :: ACTION(restartCount < maxRestarts && (evictsBranches -> !CONTAINS(snapshotNodes, n) : isRestored), Restart(n))
   :: ACTION(!CONTAINS(snapshotNodes, n), TakeSnapshot(n))
   :: ACTION(n == 0 && snapshotNodes == ALL_NODES && !isRestored, RestoreVolumes())
   od

@@ -1,5 +1,6 @@
 package io.shardfence.api.salvage;
 
+import io.shardfence.protocol.Branches;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.RaftBranch;
 import io.shardfence.protocol.wire.SalvagePage;
@@ -13,9 +14,12 @@ record ReplicaHistories(Collection<SalvagePage> answers, int memberCount) {
         return contradicts(first, second) || contradicts(second, first);
     }
 
-    /** Returns whether a majority holds another history. No lesser evidence proves which one has answered clients last. */
+    /** Returns whether a majority holds another history, or one that is too far ahead to tell. No lesser evidence proves which one has answered clients last. */
     boolean hasLost(SalvagePage answer) {
-        return answers.stream().filter(other -> haveDiverged(answer, other)).count() > memberCount / 2;
+        return answers.stream()
+                        .filter(other -> haveDiverged(answer, other) || isUndecidable(other, answer))
+                        .count()
+                > memberCount / 2;
     }
 
     /** Returns whether an election would prefer another history: for its committed branches, or else for its term. */
@@ -30,7 +34,14 @@ record ReplicaHistories(Collection<SalvagePage> answers, int memberCount) {
 
     /** Returns whether the history of {@code answer} has won against every other. */
     boolean hasWon(SalvagePage answer) {
-        return !hasLost(answer) && answers.stream().allMatch(other -> !haveDiverged(answer, other) || hasLost(other));
+        return !hasLost(answer)
+                && answers.stream()
+                        .allMatch(other ->
+                                !(haveDiverged(answer, other) || isUndecidable(answer, other)) || hasLost(other));
+    }
+
+    private static boolean isUndecidable(SalvagePage later, SalvagePage earlier) {
+        return Branches.isUndecidable(later.getBranchesList(), earlier.getBranchesList());
     }
 
     private static boolean contradicts(SalvagePage answer, SalvagePage other) {

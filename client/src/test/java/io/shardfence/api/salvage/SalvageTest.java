@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.salvage.Salvage.ReplicaReader;
 import io.shardfence.httpapi.RowLineWriter;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.PositionRange;
 import io.shardfence.protocol.wire.RaftBranch;
@@ -161,6 +162,20 @@ class SalvageTest {
                 .singleElement()
                 .asString()
                 .contains("different histories");
+    }
+
+    @Test
+    void replicaWhoseBranchesBeginAfterTheOthersNeedsAMajority() throws Exception {
+        SalvagePage.Builder latePage = createIndexes(900, 900);
+        IntStream.range(0, Limits.MAX_BRANCH_COUNT)
+                .forEach(index ->
+                        latePage.addBranchesBuilder().setIndex(100 + index).setLeadershipId(1));
+        ReplicaReader late = createReplica(ALL_POSITIONS, latePage);
+        ReplicaReader early = createReplica(ALL_POSITIONS, createBranched(9, 5));
+
+        assertThat(probeReplicas(late, early, early).listWarnings())
+                .anyMatch(warning -> warning.contains("different histories"));
+        assertThat(probeReplicas(late, late, early).listWarnings()).isEmpty();
     }
 
     @Test

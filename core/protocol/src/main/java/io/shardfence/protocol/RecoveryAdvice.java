@@ -53,7 +53,7 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
                 ? problem + start + TRUST_COMMAND + " rebuilds it from " + nodeNames.apply(waiting.getRebuildSource())
                         + ", and gives up its later entries"
                 : problem + start + "empty the data directory of the node whose later entries are to be given up"
-                        + " (after a restore of volumes, the one that started late), start it, and run "
+                        + " (after a restore of volumes, the one that started late, and otherwise the one that was absent), start it, and run "
                         + TRUST_COMMAND;
     }
 
@@ -83,7 +83,9 @@ public record RecoveryAdvice(IntFunction<String> nodeNames, IntPredicate isKnown
         List<Integer> stopped =
                 silent.stream().filter(peer -> !isKnownToRun.test(peer)).toList();
         List<Integer> unanswering = waiting.getMissingNodesList().stream()
-                .filter(peer -> !stopped.contains(peer) && !empty.contains(peer))
+                .filter(peer -> !stopped.contains(peer)
+                        && !empty.contains(peer)
+                        && !waiting.getDivergedNodesList().contains(peer))
                 .toList();
         if (waiting.getDamagedNodesCount() > 0 && (unanswering.isEmpty() || waiting.getUnreachedCommitIndex() > 0)) {
             return describeKeptStores(waiting, stopped);

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.Branches;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftBranch;
@@ -13,24 +14,13 @@ import java.util.List;
 final class BranchHistory {
     private final List<RaftBranch> branches = new ArrayList<>();
 
-    /** Returns whether a log with {@code branches} holds the newest of {@code required}, and thereby all of them. */
-    static boolean containsAll(List<RaftBranch> branches, List<RaftBranch> required) {
-        if (required.isEmpty()) {
-            return true;
-        }
-        RaftBranch newest = required.get(required.size() - 1);
-        return branches.contains(newest)
-                || (branches.size() == Limits.MAX_BRANCH_COUNT
-                        && newest.getIndex() < branches.get(0).getIndex());
-    }
-
     /** Returns whether a log with {@code branches} has other ones up to the index of {@code committed} than that entry. */
     static boolean contradicts(List<RaftBranch> branches, RaftAppliedState committed) {
         List<RaftBranch> earlierBranches = branches.stream()
                 .filter(branch -> branch.getIndex() <= committed.getIndex())
                 .toList();
-        return !containsAll(branches, committed.getBranchesList())
-                || !containsAll(committed.getBranchesList(), earlierBranches);
+        return !Branches.mayContainAll(branches, committed.getBranchesList())
+                || !Branches.mayContainAll(committed.getBranchesList(), earlierBranches);
     }
 
     /** Returns the newest branches up to {@code index}, which must be at least the applied index. */
@@ -39,8 +29,14 @@ final class BranchHistory {
         return List.copyOf(branches.subList(Math.max(0, count - Limits.MAX_BRANCH_COUNT), count));
     }
 
+    /** Returns the newest applied branches and all later ones, so that elections which commit nothing evict none. */
     List<RaftBranch> getLatest() {
-        return getThrough(Long.MAX_VALUE);
+        return List.copyOf(branches);
+    }
+
+    /** Returns whether {@code others} has one of the branches after {@code index}. */
+    boolean sharesBranchAfter(long index, List<RaftBranch> others) {
+        return branches.subList(countThrough(index), branches.size()).stream().anyMatch(others::contains);
     }
 
     /** Returns the index of the newest branch, or 0. */

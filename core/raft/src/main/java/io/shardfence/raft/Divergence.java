@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.Branches;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftBranch;
 import io.shardfence.protocol.wire.RaftLeadership;
@@ -66,13 +67,30 @@ final class Divergence {
     /** Returns whether a branch is committed that began after this start, and that no restored disk can therefore have. */
     private boolean hasOwnBranch() {
         return hasOwnBranch
-                || group.log.branches.getThrough(group.state.commitIndex).stream()
-                        .anyMatch(branch -> branch.getLeadershipId() == votedLeadershipId);
+                || getCommittedBranches().stream().anyMatch(branch -> branch.getLeadershipId() == votedLeadershipId);
     }
 
-    /** Returns whether a log with {@code branches} holds every branch that this replica has committed. */
+    /** Returns whether {@code branches} shows that its log holds every branch that this replica has committed. */
     boolean isSameHistory(List<RaftBranch> branches) {
-        return BranchHistory.containsAll(branches, group.log.branches.getThrough(group.state.commitIndex));
+        return Branches.containsAll(branches, getCommittedBranches())
+                || group.log.branches.sharesBranchAfter(group.state.commitIndex, branches);
+    }
+
+    /**
+     * Returns whether {@code branches} begins after every branch that this replica has committed. Its log may then continue this
+     * one or be of a lost history, so the replica neither supports nor ignores it. See journal/bug-history-3.md.
+     */
+    boolean isUndecidable(List<RaftBranch> branches) {
+        return Branches.isUndecidable(branches, getCommittedBranches()) && !isSameHistory(branches);
+    }
+
+    /** Returns false if a log with {@code branches} certainly lacks a branch that this replica has committed. */
+    boolean mayBeSameHistory(List<RaftBranch> branches) {
+        return Branches.mayContainAll(branches, getCommittedBranches());
+    }
+
+    private List<RaftBranch> getCommittedBranches() {
+        return group.log.branches.getThrough(group.state.commitIndex);
     }
 
     /** Returns whether a leader has shown that this replica's history has lost. It then only waits for a snapshot. */
@@ -84,7 +102,8 @@ final class Divergence {
         if (rebuildFloor == null) {
             LOG.warn(
                     "node {} holds committed entries that group {} has lost in a restore of volumes or through recover"
-                            + " --trust-disks, and will be rebuilt: commit_index={} leader={} term={}",
+                            + " --trust-disks, or is too many branches behind to rule that out, and will be rebuilt:"
+                            + " commit_index={} leader={} term={}",
                     host.nodeId,
                     group.id,
                     group.state.commitIndex,
@@ -119,13 +138,17 @@ final class Divergence {
             return false;
         } else if (rebuildFloor != null) {
             return LeadershipIds.canFollow(offered.getTerm(), rebuildFloor.getTerm())
-                    && BranchHistory.containsAll(offered.getBranchesList(), rebuildFloor.getBranchesList());
+                    && Branches.mayContainAll(offered.getBranchesList(), rebuildFloor.getBranchesList());
         }
         // A source whose state is before the term of this log's end passes that term as it applies.
         long lastTerm = LeadershipIds.getTerm(group.log.getLastPosition().term());
+        // A log that matches the leader's shows what the branches cannot.
+        boolean continuesLog = isUndecidable(offered.getBranchesList())
+                ? group.follower.hasReceived(group.state.commitIndex)
+                : isSameHistory(offered.getBranchesList());
         return group.log.contains(offered.getIndex(), offered.getTerm())
                 || (offered.getIndex() > group.state.commitIndex
-                        && isSameHistory(offered.getBranchesList())
+                        && continuesLog
                         && LeadershipIds.getTerm(offered.getTerm()) >= lastTerm);
     }
 

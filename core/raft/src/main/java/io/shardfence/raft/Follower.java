@@ -30,7 +30,7 @@ final class Follower {
     private long leadershipId;
 
     private @Nullable RaftLeadership leadership;
-    /** The present term's leader lacks an entry that is committed here. */
+    /** The present term's leader lacks an entry that is committed here, or cannot show that it has them all. */
     private boolean diverged;
 
     Follower(RaftGroup group, HostContext host) {
@@ -86,7 +86,12 @@ final class Follower {
             sendRejection(peer, append);
             return;
         }
-        readSequence = Math.max(readSequence, append.getReadSequence());
+        // Neither its entries nor its branches have shown that this leader has what is committed here.
+        boolean isUndecidable =
+                !hasReceived(group.state.commitIndex) && group.divergence.isUndecidable(leadership.getBranchesList());
+        if (!isUndecidable) {
+            readSequence = Math.max(readSequence, append.getReadSequence());
+        }
         if (message.hasRetention()) {
             group.retention.setNeeds(message.getRetention());
         }
@@ -99,6 +104,8 @@ final class Follower {
         } else if (append.getPreviousIndex() < log.getBaseIndex()
                 || log.contains(append.getPreviousIndex(), append.getPreviousTerm())) {
             acceptAppend(append);
+        } else if (isUndecidable && append.getStartsAtBase()) {
+            reportDivergence(append);
         } else {
             rejectAppend(peer, append);
         }

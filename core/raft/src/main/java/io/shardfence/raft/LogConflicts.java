@@ -51,7 +51,7 @@ final class LogConflicts {
         }
     }
 
-    /** Returns the live peers for which the later of their log and this one lacks an entry that the other has committed. */
+    /** Returns the live peers for which the later of their log and this one lacks an entry that the other has committed, or cannot show that it has it. */
     List<Integer> listDivergedNodes(Map<Integer, RaftRecoveryReply> answers) {
         return answers.entrySet().stream()
                 .filter(answer -> host.peers.isAlive(answer.getKey()) && isDiverged(answer.getValue()))
@@ -79,12 +79,15 @@ final class LogConflicts {
     }
 
     private boolean hasWon(RaftRecoveryReply answer) {
-        return answer.getHasServed() && isDiverged(answer) && group.divergence.isSameHistory(answer.getBranchesList());
+        return answer.getHasServed()
+                && isDiverged(answer)
+                && group.divergence.mayBeSameHistory(answer.getBranchesList());
     }
 
     private boolean isDiverged(RaftRecoveryReply answer) {
         return Recovery.getPosition(answer).isAtLeast(group.log.getLastPosition())
-                ? answer.hasLackedCommit() && isInOwnLog(answer.getLackedCommit())
+                ? (answer.hasLackedCommit() && isInOwnLog(answer.getLackedCommit()))
+                        || group.divergence.isUndecidable(answer.getBranchesList())
                 : lacksCommit(answer.getOwnCommit());
     }
 

@@ -1,5 +1,6 @@
 package io.shardfence.raft;
 
+import io.shardfence.protocol.Branches;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.DiskStatus;
@@ -214,6 +215,13 @@ final class Recovery {
             }
         }
         waiting.addAllSilentNodes(listMissingWitnesses());
+        if (group.getLeader() == 0 && waiting.getMissingNodesCount() == 0) {
+            // The replica cannot use these answers.
+            answers.entrySet().stream()
+                    .filter(answer ->
+                            group.divergence.isUndecidable(answer.getValue().getBranchesList()))
+                    .forEach(answer -> waiting.addMissingNodes(answer.getKey()));
+        }
         waiting.addAllDivergedNodes(group.conflicts.listDivergedNodes(answers))
                 .setLacksSource(lacksSource() && !answers.isEmpty())
                 .setBlockedByKeptLog(isBlockedByKeptLog && !hasEnoughAnswers())
@@ -229,7 +237,10 @@ final class Recovery {
     boolean canTrustDisk() {
         boolean yields = group.conflicts.findRebuildSource(answers) != 0;
         return !isComplete()
-                && (yields || !lacksSource())
+                && (yields
+                        || !(lacksSource()
+                                || group.divergence.isUndecidable(
+                                        findBestLiveAnswer().getBranchesList())))
                 && findBestLiveAnswer().getMembershipsCount() > 0
                 && hasLiveQuorumWithout(yields ? List.of() : group.conflicts.listDivergedNodes(answers))
                 && describeKeptStores(WaitingReplica.newBuilder()).getUnreachedCommitIndex() == 0;
@@ -337,7 +348,7 @@ final class Recovery {
             answers.put(peer, reply);
             group.keptCommits.onReply(reply);
             discardForeignCommit();
-            if (group.divergence.isSameHistory(reply.getCommitted().getBranchesList())
+            if (isBindingCommit(reply.getCommitted())
                     && !getPosition(reportedCommit).isAtLeast(getPosition(reply.getCommitted()))) {
                 reportedCommit = reply.getCommitted();
             }
@@ -468,18 +479,29 @@ final class Recovery {
 
     /** The replica may have committed a branch since it was told of that entry. */
     private void discardForeignCommit() {
-        if (!group.divergence.isSameHistory(reportedCommit.getBranchesList())) {
+        if (!isBindingCommit(reportedCommit)) {
             reportedCommit = RaftAppliedState.getDefaultInstance();
         }
     }
 
-    /** An empty disk cannot tell which of two histories it has supported, so it waits until a leader has decided. */
+    /** An entry of an undecidable history binds only if it shows another membership. Otherwise sufficient answers cover it. */
+    private boolean isBindingCommit(RaftAppliedState committed) {
+        return group.divergence.isUndecidable(committed.getBranchesList())
+                ? !committed.getMembership().equals(group.log.memberships.getAt(group.state.commitIndex))
+                : group.divergence.isSameHistory(committed.getBranchesList());
+    }
+
+    /**
+     * The replica waits until a leader has decided. An empty disk cannot tell which of two histories it has supported, and no
+     * disk can tell whether it has supported an undecidable one.
+     */
     private boolean isAmbiguous(RaftRecoveryReply best) {
-        return !group.state.initialized
-                && answers.values().stream()
-                        .map(answer -> answer.getCommitted().getBranchesList())
-                        .filter(group.divergence::isSameHistory)
-                        .anyMatch(committed -> !BranchHistory.containsAll(best.getBranchesList(), committed));
+        return group.divergence.isUndecidable(best.getBranchesList())
+                || (!group.state.initialized
+                        && answers.values().stream()
+                                .map(answer -> answer.getCommitted().getBranchesList())
+                                .filter(group.divergence::mayBeSameHistory)
+                                .anyMatch(committed -> !Branches.containsAll(best.getBranchesList(), committed)));
     }
 
     /** Also adopts a proof that it relies on, because the peer may need it for its own recovery. */
@@ -566,7 +588,7 @@ final class Recovery {
     private RaftRecoveryReply findBest(Collection<RaftRecoveryReply> replies) {
         RaftRecoveryReply best = describeOwnLog();
         for (RaftRecoveryReply reply : replies) {
-            if (!group.divergence.isSameHistory(reply.getBranchesList())) {
+            if (!group.divergence.mayBeSameHistory(reply.getBranchesList())) {
                 continue;
             }
             int order = getPosition(reply).compareTo(getPosition(best));

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.RecoveryAdvice;
+import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,14 +70,9 @@ class DivergenceTest {
     void lateReplicaLosesAfterManyRestartsBesideAnAbsentMember() {
         cluster = TestCluster.createFormed(5, TestCluster.TINY_OPTIONS);
         List.of(1, 2, 3, 4).forEach(this::copyDisk);
-        GroupHistory history = cluster.getHistory(GROUP);
-        long digest = history.getServedDigest();
+        long digest = cluster.getHistory(GROUP).getServedDigest();
         cluster.crashNode(1);
-        for (int index = 0; index < Limits.MAX_BRANCH_COUNT + 16; index++) {
-            List.of(2, 3, 4, 5).forEach(cluster::crashNode);
-            List.of(2, 3, 4, 5).forEach(cluster::restartNode);
-            cluster.commitCommands(1);
-        }
+        evictBranches(2, 3, 4, 5);
         cluster.restartNode(1);
         cluster.commitCommands(50);
         cluster.scheduler.runFor(20_000);
@@ -82,20 +80,134 @@ class DivergenceTest {
         cluster.prepareVolumeRestore(digest);
         startNodes(1, 2, 3, 4);
         cluster.commitCommands(1);
-        long acknowledgedDigest = history.getServedDigest();
-        // Only the last assertion may detect the loss.
-        history.allowLossAfter(digest);
 
         List.of(2, 3).forEach(cluster::crashNode);
         cluster.scheduler.runFor(2_000);
         startNodes(5);
         List.of(2, 3).forEach(cluster::restartNode);
         cluster.commitCommands(1);
+        cluster.waitForEqualStates();
 
-        KnownBugs.expectFailure(
-                "history-3",
-                () -> assertThat(history.includes(history.getServedDigest(), acknowledgedDigest))
-                        .isTrue());
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isOne();
+    }
+
+    /** The disks look as if nodes 2 and 3 had been restored, and node 1 were late. */
+    @Test
+    void oldDiskAndAbsentMemberDoNotIgnoreAnUndecidableLog() {
+        commitBranchOnThreeNodes(TestCluster.TINY_OPTIONS);
+        copyDisk(2);
+        evictBranchesWithoutThirdNode();
+        cluster.crashNode(2);
+        cluster.scheduler.runFor(2_000);
+
+        startNodes(2);
+        cluster.restartNode(3);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.findLeader(GROUP)).isNull();
+        allowDivergence();
+        List.of(2, 3)
+                .forEach(node -> assertThat(cluster.getNode(node).host.getWaitingReplicas())
+                        .singleElement()
+                        .matches(waiting -> waiting.getRebuildSource() == 1
+                                && waiting.getMissingNodesList().equals(List.of(1))));
+        List.of(2, 3).forEach(node -> cluster.getNode(node).host.trustDisks());
+        cluster.scheduler.runFor(5_000);
+        List.of(2, 3).forEach(node -> cluster.getNode(node).host.trustDisks());
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+    }
+
+    @Test
+    void restoredReplicasWaitBesideAnUndecidableLogUntilItsNodeIsEmptied() {
+        commitBranchOnThreeNodes(TestCluster.TINY_OPTIONS);
+        long digest = cluster.getHistory(GROUP).getServedDigest();
+        List.of(2, 3).forEach(this::copyDisk);
+        cluster.commitCommands(50);
+        evictBranchesWithoutThirdNode();
+        copyDisk(1);
+        cluster.prepareVolumeRestore(digest);
+        startNodes(2, 3);
+        cluster.scheduler.runFor(2_000);
+        List.of(2, 3).forEach(node -> cluster.getNode(node).host.trustDisks());
+        cluster.commitCommands(1);
+        List.of(2, 3).forEach(cluster::crashNode);
+
+        startNodes(1);
+        List.of(2, 3).forEach(cluster::restartNode);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(cluster.findLeader(GROUP)).isNull();
+        WaitingReplica waiting = cluster.getNode(2).host.getWaitingReplicas().get(0);
+        assertThat(waiting.getTrustResumes()).isFalse();
+        assertThat(new RecoveryAdvice(node -> "node-" + node, node -> true)
+                        .describeWait(2, waiting)
+                        .getRemedy())
+                .contains("diverged from that of node-1", "empty the data directory");
+        cluster.restartWithEmptyDisk(1);
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
+    }
+
+    @Test
+    void electionsThatCommitNothingEvictNoBranch() {
+        commitBranchOnThreeNodes(RaftOptions.DEFAULT);
+        revokeThirdNode();
+        Runnable restoreAppends = cluster.dropMessages((sender, receiver, message) -> message.hasAppend());
+        List.of(1, 2).forEach(cluster::crashNode);
+        List.of(1, 2).forEach(cluster::restartNode);
+        while (cluster.getProbeCount(RaftProbe.BRANCH_STARTED) < Limits.MAX_BRANCH_COUNT + 16) {
+            int branchCount = cluster.getProbeCount(RaftProbe.BRANCH_STARTED);
+            cluster.waitUntil(() -> cluster.getProbeCount(RaftProbe.BRANCH_STARTED) > branchCount);
+        }
+
+        restoreAppends.run();
+
+        cluster.commitCommands(1);
+    }
+
+    /** Only a leader that has discarded the member's entries must treat it as diverged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatWasAbsentForAllBranchesRejoins(boolean discardsLog) {
+        commitBranchOnThreeNodes(discardsLog ? TestCluster.TINY_OPTIONS : RaftOptions.DEFAULT);
+        evictBranchesWithoutThirdNode();
+        if (discardsLog) {
+            cluster.commitCommands(50);
+            cluster.scheduler.runFor(20_000);
+            allowDivergence();
+        }
+
+        cluster.restartNode(3);
+
+        cluster.waitForEqualStates();
+        assertThat(cluster.getProbeCount(RaftProbe.DIVERGED_LOG_REPLACED)).isEqualTo(discardsLog ? 1 : 0);
+        cluster.crashNode(cluster.waitForLeader().id);
+        cluster.commitCommands(1);
+    }
+
+    @Test
+    void undecidableLeaderThatResumesAfterTrustedLossServesNothing() {
+        commitBranchOnThreeNodes(TestCluster.TINY_OPTIONS);
+        List.of(1, 2, 3).forEach(this::copyDisk);
+        cluster.commitCommands(50);
+        evictBranchesWithoutThirdNode();
+        allowDivergence();
+        cluster.restartNode(3);
+        cluster.waitForEqualStates();
+        cluster.scheduler.runFor(20_000);
+
+        TestNode oldLeader = resumeLeaderAfterTrustedLoss();
+        List<Boolean> reads = new ArrayList<>();
+        oldLeader.getMachine(GROUP).confirmRead(reads::add);
+        DigestMachine.Proposal proposal = oldLeader.getMachine(GROUP).proposeCommand(1);
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(reads).containsExactly(false);
+        assertThat(proposal.applied).isFalse();
+        cluster.restartWithEmptyDisk(oldLeader.id);
+        cluster.commitCommands(1);
+        cluster.waitForEqualStates();
     }
 
     /** No replica has flushed a commit index, and the recovery of each needs the late replica's answer. */
@@ -197,18 +309,8 @@ class DivergenceTest {
         List.of(1, 2, 3).forEach(this::copyDisk);
         changeLeader(electionCount);
         cluster.commitCommands(20);
-        TestNode oldLeader = cluster.waitForLeader();
-        oldLeader.process.pause();
-        disks.remove(oldLeader.id);
-        disks.forEach(cluster::startNode);
-        cluster.isolateNodes(oldLeader.id);
-        cluster.scheduler.runFor(2_000);
-        cluster.getHistory(GROUP).allowLossAfter(0);
-        disks.keySet().forEach(node -> cluster.getNode(node).host.trustDisks());
-        cluster.commitCommands(1);
 
-        cluster.network.unblockAllLinks();
-        oldLeader.process.resume();
+        TestNode oldLeader = resumeLeaderAfterTrustedLoss();
         List<Boolean> reads = new ArrayList<>();
         oldLeader.getMachine(GROUP).confirmRead(reads::add);
         DigestMachine.Proposal proposal = oldLeader.getMachine(GROUP).proposeCommand(1);
@@ -299,6 +401,58 @@ class DivergenceTest {
         cluster.commitCommands(1);
 
         assertThat(cluster.getProbeCount(RaftProbe.BRANCH_STARTED)).isZero();
+    }
+
+    private TestNode resumeLeaderAfterTrustedLoss() {
+        TestNode oldLeader = cluster.waitForLeader();
+        oldLeader.process.pause();
+        disks.remove(oldLeader.id);
+        disks.forEach(cluster::startNode);
+        cluster.isolateNodes(oldLeader.id);
+        cluster.scheduler.runFor(2_000);
+        cluster.getHistory(GROUP).allowLossAfter(0);
+        disks.keySet().forEach(node -> cluster.getNode(node).host.trustDisks());
+        cluster.commitCommands(1);
+        cluster.network.unblockAllLinks();
+        oldLeader.process.resume();
+        return oldLeader;
+    }
+
+    private void commitBranchOnThreeNodes(RaftOptions options) {
+        cluster = TestCluster.createFormed(3, options);
+        revokeThirdNode();
+        restartAndCommit(1, 2);
+        cluster.restartNode(3);
+        cluster.waitForEqualStates();
+        cluster.scheduler.runFor(20_000);
+    }
+
+    private void evictBranchesWithoutThirdNode() {
+        revokeThirdNode();
+        evictBranches(1, 2);
+    }
+
+    /** Every command that was served must still survive. */
+    private void allowDivergence() {
+        GroupHistory history = cluster.getHistory(GROUP);
+        history.allowLossAfter(history.getServedDigest());
+    }
+
+    private void revokeThirdNode() {
+        cluster.crashNode(3);
+        cluster.scheduler.runFor(5_000);
+    }
+
+    private void evictBranches(int... nodes) {
+        for (int index = 0; index < Limits.MAX_BRANCH_COUNT + 16; index++) {
+            restartAndCommit(nodes);
+        }
+    }
+
+    private void restartAndCommit(int... nodes) {
+        IntStream.of(nodes).forEach(cluster::crashNode);
+        IntStream.of(nodes).forEach(cluster::restartNode);
+        cluster.commitCommands(1);
     }
 
     private void startLateReplicaBesideDeadVoter(int electionCount) {

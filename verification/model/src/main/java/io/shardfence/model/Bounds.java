@@ -89,6 +89,7 @@ enum Bounds {
     TRUSTED_VOLUMES(
             Specification.BRANCHES_WITH_THREE_NODES,
             "earlyNodes = 3; campaigners = 5; maxLostElections = 1; trustsDisks = true"),
+    EVICTED_BRANCHES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 3; campaigners = 5; evictsBranches = true"),
     BACKUP_CUT(Specification.CUT, "maxFaults = 2"),
     DONOR_ROLLBACK(Specification.HISTORY, "rollbackCount = 1"),
     THREE_RESTORERS(RESTORE, "mayAbandon = true"),

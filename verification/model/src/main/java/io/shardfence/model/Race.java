@@ -146,6 +146,10 @@ public enum Race implements KnownRace {
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),
+    EVICTED_BRANCH_MATCHES(
+            Bounds.EVICTED_BRANCHES,
+            "ServedEntrySurvives",
+            "A vote assumes that a log has every branch before those that it names."),
     UNCONFIRMED_BRANCH_SERVES(
             Bounds.RESTORED_VOLUMES,
             "ServedEntrySurvives",
