@@ -26,6 +26,8 @@ The node truncates the segment itself at a start and after a failed write, and f
 **Cost.** One buffered write of 20 bytes for each commit. One more `fdatasync` for each segment, and, while a new file grows, for each 256 KiB of small commits, or each quarter of its size in large ones, up to 1 MiB.
 A truncation that removed only preallocated zeros counts as damage too.
 
+[torn-1](bug-torn-1.md) has since made each commit sync the marker, which replaced the file size and ended the following limit.
+
 **Limit.** Damage inside the last commit before a power failure, which leaves the file's size, cannot be told from a torn write. While the marker cannot be written, the log goes on without it.
 
 **Tests.** In `SegmentedLogStoreTest`: `truncatedNewestSegmentIsReportedAsCorruption`, `flippedBitInTheLastCommitIsReportedAsCorruption`, `truncatedSegmentWithoutItsSyncMarkerIsReportedAsCorruption`,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damages the files that all replicas of a node share. */
 class StoreReplacementTest {
     private static final int ROW_COUNT = 200;
+    private static final int PAGE_BYTES = 4096;
     private static final int TRUNCATED_SEGMENT_BYTES = 10_000;
 
     @RegisterExtension
@@ -41,6 +44,28 @@ class StoreReplacementTest {
         waitForLogLine(node, "because each of its groups has an intact replica");
         assertThat(cluster.getDataDirectory(node).resolve("damaged")).doesNotExist();
         assertAllReplicasAreWhole();
+    }
+
+    @Test
+    void unreadablePageOfAnInterruptedCommitLosesNoRow() throws Exception {
+        TestRows.writeRows(cluster, rows);
+        waitUntilHealthy();
+        cluster.killNode("server-2");
+        Path segment = cluster.findLargestFile("server-2", "log", ".log");
+        byte[] marker = Files.readAllBytes(cluster.findLargestFile("server-2", "log", ".synced"));
+        int syncedOffset = ByteBuffer.wrap(marker).getInt(Integer.BYTES);
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            // The commit has extended the file.
+            file.setLength(file.length() + PAGE_BYTES);
+        }
+        FaultyDisk disk = new FaultyDisk(cluster);
+        disk.addBadBlock(segment, syncedOffset);
+        disk.repairBlocksOnWrite();
+
+        disk.startNodes().expectExitCode(0);
+
+        assertAllReplicasAreWhole();
+        assertThat(segment).content(ISO_8859_1).contains(rows.get("key7"));
     }
 
     @Test

@@ -13,7 +13,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Finds the damage of a manifest that RocksDB does not call corruption. It takes a record whose length passes the end of the
- * file for a torn write, opens the state before it, and deletes the later table files.
+ * file for a torn write, opens the state before it, and deletes the later table files. It skips a block from a zeroed record on,
+ * and applies the records of later blocks.
  */
 final class ManifestCheck {
     private static final int BLOCK_BYTES = 32 << 10;
@@ -25,14 +26,14 @@ final class ManifestCheck {
 
     private ManifestCheck() {}
 
-    /** Throws if the manifest is missing, if CURRENT is missing beside table files, or if a whole record in the last block has a wrong length. */
+    /** Throws if the manifest is missing, if CURRENT is missing beside table files, if a whole record has a wrong length, or if a block follows zeroed records. */
     static void checkManifest(Path directory) {
         Path manifest = directory;
         try {
             String name = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
             if (name.matches("MANIFEST-\\d+\n")) {
                 manifest = directory.resolve(name.strip());
-                checkLastBlock(manifest);
+                checkBlocks(manifest);
             }
         } catch (NoSuchFileException e) {
             if (!manifest.equals(directory)) {
@@ -46,19 +47,38 @@ final class ManifestCheck {
         }
     }
 
-    private static void checkLastBlock(Path manifest) throws IOException {
-        ByteBuffer block;
+    private static void checkBlocks(Path manifest) throws IOException {
         try (InputStream input = Files.newInputStream(manifest)) {
-            input.skipNBytes(Files.size(manifest) / BLOCK_BYTES * BLOCK_BYTES);
-            block = ByteBuffer.wrap(input.readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
+            boolean hasZeroedRecord = false;
+            for (byte[] bytes = input.readNBytes(BLOCK_BYTES);
+                    bytes.length > 0;
+                    bytes = input.readNBytes(BLOCK_BYTES)) {
+                ByteBuffer block = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+                if (hasZeroedRecord && bytes.length >= HEADER_BYTES && !isZeroedRecord(block, 0)) {
+                    throw StorageException.forCorruption(manifest + " has zeroed records before others");
+                }
+                hasZeroedRecord |= checkBlock(manifest, block);
+            }
         }
+    }
+
+    /** Returns whether {@code block} has a zeroed record. */
+    private static boolean checkBlock(Path manifest, ByteBuffer block) {
         for (int offset = 0; offset + HEADER_BYTES <= block.limit(); ) {
+            if (isZeroedRecord(block, offset)) {
+                return true;
+            }
             int endOffset = offset + HEADER_BYTES + Short.toUnsignedInt(block.getShort(offset + Integer.BYTES));
             if (endOffset > block.limit() && hasWholeRecord(block, offset)) {
                 throw StorageException.forCorruption("a record of " + manifest + " has a wrong length");
             }
             offset = endOffset;
         }
+        return false;
+    }
+
+    private static boolean isZeroedRecord(ByteBuffer block, int offset) {
+        return block.getShort(offset + Integer.BYTES) == 0 && block.get(offset + HEADER_BYTES - 1) == 0;
     }
 
     private static boolean hasWholeRecord(ByteBuffer block, int recordOffset) {

@@ -43,8 +43,8 @@ public final class DamagedLogReader {
             if (index > 0 && segments.get(index - 1).number != segment.number - 1) {
                 reader.logEnds.clear();
             }
-            try {
-                reader.readSegment(directory, segment, index == segments.size() - 1);
+            try (SyncMarker marker = new SyncMarker(directory)) {
+                reader.readSegment(marker, segment, index == segments.size() - 1);
             } catch (IOException | StorageException e) {
                 LOG.warn("cannot read {} to its end: {}", segment.path, StorageException.describeProblem(e));
                 reader.logEnds.clear();
@@ -73,8 +73,9 @@ public final class DamagedLogReader {
     }
 
     /** Throws if records may be lost after the last readable one. */
-    private void readSegment(Path directory, Segment segment, boolean isNewest) throws IOException {
+    private void readSegment(SyncMarker marker, Segment segment, boolean isNewest) throws IOException {
         ByteBuffer buffer = readIntactBlocks(segment.path);
+        marker.restorePage(segment, buffer);
         int endOffset = 0;
         boolean hasEndRecord = false;
         for (int offset = 0; offset >= 0 && !hasEndRecord; ) {
@@ -95,10 +96,8 @@ public final class DamagedLogReader {
             throw segment.createChecksumError(endOffset);
         }
         if (isNewest) {
-            try (SyncMarker marker = new SyncMarker(directory)) {
-                marker.checkExists();
-                marker.checkLogEnd(segment.getLocation(endOffset), buffer.limit());
-            }
+            marker.checkExists();
+            marker.checkLogEnd(segment.getLocation(endOffset));
         }
     }
 

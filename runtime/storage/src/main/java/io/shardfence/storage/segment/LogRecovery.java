@@ -1,6 +1,7 @@
 package io.shardfence.storage.segment;
 
 import io.shardfence.storage.StorageException;
+import io.shardfence.storage.UnreadableBlockException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,10 +12,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Rebuilds the index from the segment files, and tells a torn tail from corruption. */
 final class LogRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
     private final LogIndex index = new LogIndex();
+    private final SyncMarker marker;
     private final boolean usesSummaries;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
@@ -22,26 +29,32 @@ final class LogRecovery {
     private int syncedOffset;
 
     private boolean requiresSyncMarker;
+    private @Nullable UnreadableBlockException tailReadFailure;
 
-    private LogRecovery(boolean usesSummaries) {
+    private LogRecovery(SyncMarker marker, boolean usesSummaries) {
+        this.marker = marker;
         this.usesSummaries = usesSummaries;
     }
 
     /** Afterwards the newest segment, if any, is durable and ends with its last valid record other than END_SEGMENT. */
     static LogIndex recoverIndex(Path directory) throws IOException {
-        LogRecovery recovery = new LogRecovery(true);
-        if (recovery.replaySegments(directory) > 0) {
-            try (SyncMarker marker = new SyncMarker(directory)) {
-                marker.clearFileSize();
+        try (SyncMarker marker = new SyncMarker(directory)) {
+            LogRecovery recovery = new LogRecovery(marker, true);
+            if (recovery.replaySegments(directory) > 0) {
+                recovery.repairTail(recovery.index.segments.getNewest());
             }
-            recovery.repairTail(recovery.index.segments.getNewest());
+            return recovery.index;
         }
-        return recovery.index;
     }
 
     /** Reads every record without changing a file, and returns the number of segments. */
     static int verifySegments(Path directory) throws IOException {
-        return new LogRecovery(false).replaySegments(directory);
+        try (SyncMarker marker = new SyncMarker(directory)) {
+            LogRecovery recovery = new LogRecovery(marker, false);
+            int segmentCount = recovery.replaySegments(directory);
+            recovery.checkTailWasReadable();
+            return segmentCount;
+        }
     }
 
     private int replaySegments(Path directory) throws IOException {
@@ -54,12 +67,10 @@ final class LogRecovery {
             replaySegment(segment, i == segments.size() - 1);
         }
         Segment newest = segments.isEmpty() ? null : index.segments.getNewest();
-        try (SyncMarker marker = new SyncMarker(directory)) {
-            if (requiresSyncMarker) {
-                marker.checkExists();
-            }
-            marker.checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount), buffer.limit());
+        if (requiresSyncMarker) {
+            marker.checkExists();
         }
+        marker.checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount));
         index.groups.forEach((id, group) -> checkComplete(directory, id, group));
         return segments.size();
     }
@@ -80,7 +91,7 @@ final class LogRecovery {
         if (segment.summaryRequested) {
             return;
         }
-        buffer = Segment.readFile(segment.path, buffer);
+        buffer = newest ? readNewestSegment(segment) : Segment.readFile(segment.path, buffer);
         syncedOffset = 0;
         LogRecord record = LogRecord.decode(buffer, 0, segment.salt);
         while (record != null && record.type() != LogRecord.Type.END_SEGMENT) {
@@ -94,6 +105,30 @@ final class LogRecovery {
         }
         if (record == null && (!newest || wasDurable(segment, segment.byteCount))) {
             throw segment.createChecksumError(segment.byteCount);
+        }
+    }
+
+    /** An interrupted write can leave a page unreadable. No acknowledged record follows the page that the marker has copied. */
+    private ByteBuffer readNewestSegment(Segment segment) throws IOException {
+        ByteBuffer bytes;
+        try {
+            bytes = Segment.readFile(segment.path, buffer);
+        } catch (UnreadableBlockException e) {
+            if (!marker.hasPageCopy()) {
+                throw e;
+            }
+            tailReadFailure = e;
+            int endOffset = marker.getSyncedOffset(segment);
+            bytes = ByteBuffer.allocate(endOffset);
+            segment.readRange(0, bytes.slice(0, SyncMarker.getPageOffset(endOffset)));
+        }
+        marker.restorePage(segment, bytes);
+        return bytes;
+    }
+
+    private void checkTailWasReadable() throws UnreadableBlockException {
+        if (tailReadFailure != null) {
+            throw tailReadFailure;
         }
     }
 
@@ -121,16 +156,42 @@ final class LogRecovery {
     }
 
     /**
-     * Rewrites the last commit, because after a failed sync Linux keeps its pages readable but no longer dirty. Cuts off
+     * Rewrites the copied page and the records after it, because after a failed sync Linux keeps their pages readable but no longer dirty. Cuts off
      * the rest, because valid records may follow a torn one, and must not reappear after new ones are written up to them.
      */
     private void repairTail(Segment segment) throws IOException {
+        int markedOffset = marker.getSyncedOffset(segment);
+        int startOffset = marker.hasPageCopy() ? markedOffset : Math.max(markedOffset, syncedOffset);
+        recordSync(segment, startOffset);
         try (FileChannel channel = FileChannel.open(segment.path, StandardOpenOption.WRITE)) {
-            for (int offset = syncedOffset; offset < segment.byteCount; ) {
-                offset += channel.write(
-                        buffer.slice(offset, Math.min(Segment.MAX_TRANSFER_BYTES, segment.byteCount - offset)), offset);
+            // The kernel reads a page of which only a part is written.
+            int pageEndOffset = SyncMarker.getPageOffset(segment.byteCount + SyncMarker.PAGE_BYTES - 1);
+            int endOffset = (int) Math.min(pageEndOffset, channel.size());
+            for (int offset = SyncMarker.getPageOffset(startOffset); offset < segment.byteCount; ) {
+                ByteBuffer bytes = ByteBuffer.allocate(Math.min(Segment.MAX_TRANSFER_BYTES, endOffset - offset));
+                bytes.put(0, buffer, offset, Math.min(bytes.limit(), segment.byteCount - offset));
+                offset += channel.write(bytes, offset);
             }
             channel.truncate(segment.byteCount).force(true);
+        } catch (IOException e) {
+            checkTailWasReadable();
+            throw e;
+        }
+        recordSync(segment, segment.byteCount);
+    }
+
+    /** A full disk must not prevent the start that frees it. */
+    private void recordSync(Segment segment, int endOffset) {
+        try {
+            marker.recordSync(
+                    segment,
+                    endOffset,
+                    buffer.slice(SyncMarker.getPageOffset(endOffset), endOffset % SyncMarker.PAGE_BYTES));
+        } catch (IOException e) {
+            LOG.warn(
+                    "cannot write the sync marker of {}, which the first commit retries: {}",
+                    segment.path,
+                    e.toString());
         }
     }
 }

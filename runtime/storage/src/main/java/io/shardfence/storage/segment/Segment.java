@@ -97,6 +97,13 @@ final class Segment {
         }
     }
 
+    /** Fills {@code buffer} from {@code offset} on, or as far as the file reaches. */
+    ByteBuffer readRange(int offset, ByteBuffer buffer) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return readBytes(channel, offset, buffer);
+        }
+    }
+
     /** Reads in pieces, because the JDK keeps a direct buffer as large as a thread's largest read. */
     private static ByteBuffer readBytes(FileChannel channel, long offset, ByteBuffer buffer) throws IOException {
         int size = buffer.limit();

@@ -21,7 +21,6 @@ import java.util.List;
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int PREALLOCATION_BYTES = 256 << 10;
-    private static final int MAX_HOLE_BYTES = 1 << 20;
     private static final int MAX_FREE_FILES = 3;
     private static final String FREE_SUFFIX = ".free";
 
@@ -29,14 +28,14 @@ final class SegmentWriter implements AutoCloseable {
     private final SyncMarker syncMarker;
     private final Deque<Path> freeFiles = new ArrayDeque<>();
     private final ByteBuffer zeros = ByteBuffer.allocateDirect(PREALLOCATION_BYTES);
+    /** The bytes of the page of {@link #writtenOffset} that precede that offset. */
+    private final ByteBuffer lastPage = ByteBuffer.allocate(SyncMarker.PAGE_BYTES);
+
     private final WriteRetry retry = new WriteRetry(this::deleteFreeFiles);
     private ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private Segment segment;
     private FileChannel channel;
-    /** Excludes a hole at the end of the file. */
     private long fileSize;
-
-    private long sparseFileSize;
     private long writtenOffset;
     private long syncedOffset;
     private volatile long writtenLocation;
@@ -49,6 +48,7 @@ final class SegmentWriter implements AutoCloseable {
             paths.forEach(freeFiles::add);
         }
         openSegment(newest, newest.byteCount);
+        newest.readRange(SyncMarker.getPageOffset(newest.byteCount), lastPage).clear();
     }
 
     /** Every record below this location can be read from its file. */
@@ -63,13 +63,15 @@ final class SegmentWriter implements AutoCloseable {
 
     void commitBatches(List<Batch> batches) {
         try {
+            // This writes only if the recovery could not.
+            recordSync();
             for (Batch batch : batches) {
                 writeBatch(batch);
             }
             writeBuffer();
             preallocate();
             syncFile();
-            syncMarker.recordSync(writtenLocation, Math.max(fileSize, sparseFileSize));
+            recordSync();
             for (Batch batch : batches) {
                 for (Segment obsolete : batch.obsoleteSegments) {
                     freeSegment(obsolete);
@@ -123,7 +125,6 @@ final class SegmentWriter implements AutoCloseable {
         channel = FileChannel.open(newSegment.path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         DurableFiles.syncDirectory(directory);
         fileSize = channel.size();
-        sparseFileSize = 0;
         writtenOffset = offset;
         syncedOffset = offset;
         writtenLocation = newSegment.getLocation(offset);
@@ -141,25 +142,28 @@ final class SegmentWriter implements AutoCloseable {
 
     private void writeBuffer() throws IOException {
         writtenOffset = writeFully(buffer.flip(), writtenOffset);
+        int pageByteCount = (int) (writtenOffset % SyncMarker.PAGE_BYTES);
+        int addedByteCount = Math.min(pageByteCount, buffer.limit());
+        lastPage.put(pageByteCount - addedByteCount, buffer, buffer.limit() - addedByteCount, addedByteCount);
         buffer.clear();
         writtenLocation = segment.getLocation(Math.toIntExact(writtenOffset));
     }
 
-    /** A large commit amortizes the journal commit, and zeros would only halve its bandwidth. It appends a hole instead, because each new file size costs a sync of the marker. */
+    /** A large commit amortizes the journal commit, and zeros would only halve its bandwidth. */
     private void preallocate() throws IOException {
         if (writtenOffset > fileSize) {
             boolean smallCommit = writtenOffset - syncedOffset < PREALLOCATION_BYTES / 8;
             fileSize = smallCommit ? writeFully(zeros.clear(), writtenOffset) : writtenOffset;
-            if (!smallCommit && writtenOffset > sparseFileSize) {
-                long holeBytes = Math.min(writtenOffset / 4, MAX_HOLE_BYTES);
-                sparseFileSize = writeFully(zeros.clear().limit(1), writtenOffset + holeBytes);
-            }
         }
     }
 
     private void syncFile() throws IOException {
         channel.force(false);
         syncedOffset = writtenOffset;
+    }
+
+    private void recordSync() throws IOException {
+        retry.run(() -> syncMarker.recordSync(segment, Math.toIntExact(syncedOffset), lastPage));
     }
 
     /** Returns the offset after the bytes. */
@@ -178,8 +182,6 @@ final class SegmentWriter implements AutoCloseable {
         try {
             channel.write(bytes, offset);
         } catch (IOException e) {
-            syncMarker.clearFileSize();
-            sparseFileSize = 0;
             fileSize = Math.min(fileSize, offset);
             channel.truncate(offset);
             throw e;

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -18,26 +19,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that records how far the log was synced, and so tells lost records from a torn write. Its name is the end of the newest
- * segment's first sync. Its contents are the end of the last sync, and that segment's file size.
+ * segment's first sync. Its contents are the end of the last sync, and a copy of the page in which that sync ended.
  *
- * <p>The location is written after each sync, and may lag after a power failure. The file size is durable before any record
- * beyond the previous size is acknowledged, so a truncation is detected even then.
+ * <p>The next commit rewrites that page, so a power failure can destroy it. The marker is written only while the segment is synced,
+ * and the segment only while the marker is synced, so one of them is always intact. See journal/bug-torn-1.md.
  */
 final class SyncMarker implements AutoCloseable {
+    static final int PAGE_BYTES = 4 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(SyncMarker.class);
     private static final String SUFFIX = ".synced";
     private static final int LOCATION_DIGIT_COUNT = 2 * Long.BYTES;
-    private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
-    private static final int CONTENT_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+    private static final int LOCATION_CHECKSUM_OFFSET = 2 * Long.BYTES;
+    private static final int SALT_OFFSET = LOCATION_CHECKSUM_OFFSET + Integer.BYTES;
+    private static final int PAGE_OFFSET = SALT_OFFSET + Long.BYTES;
+    private static final int PAGE_CHECKSUM_OFFSET = PAGE_OFFSET + PAGE_BYTES;
+    /** Whole pages, so that a write neither reads the old ones nor changes the file's size. */
+    private static final int CONTENT_BYTES = 2 * PAGE_BYTES;
 
     private final Path directory;
+    private final ByteBuffer contents = ByteBuffer.allocate(CONTENT_BYTES);
     private @Nullable FileChannel channel;
     /** The location in the file's name, or -1 if there is no file. */
     private long nameLocation = -1;
 
     private long location;
-    /** The minimum file size of the segment of {@link #location}. */
-    private long fileSize;
+    /** Whether the file has a copy of the page of {@link #location}. Without one, later records may be acknowledged. */
+    private boolean hasPageCopy;
 
     private boolean isDurable;
 
@@ -68,59 +76,78 @@ final class SyncMarker implements AutoCloseable {
         }
     }
 
-    /** Throws if a log whose valid records end at {@code endLocation}, in a file of {@code actualFileSize} bytes, has lost synced ones. */
-    void checkLogEnd(long endLocation, long actualFileSize) {
-        String segment =
-                "the log segment " + HexFormat.of().toHexDigits(Segment.getNumber(location)) + " in " + directory;
+    /** Throws if a log whose valid records end at {@code endLocation} has lost synced ones. */
+    void checkLogEnd(long endLocation) {
         if (endLocation < location) {
             throw StorageException.forCorruption(
-                    segment + " is missing, or lacks synced records before offset " + (int) location);
-        }
-        if (isSameSegment(endLocation, location) && actualFileSize < fileSize) {
-            throw StorageException.forCorruption(
-                    segment + " was truncated from " + fileSize + " to " + actualFileSize + " bytes");
+                    "the log segment " + HexFormat.of().toHexDigits(Segment.getNumber(location)) + " in " + directory
+                            + " is missing, or lacks synced records before offset " + (int) location);
         }
     }
 
-    /** A failure does not stop the log, which must work on a full disk. */
-    void recordSync(long syncedLocation, long syncedFileSize) {
-        boolean exceedsFileSize = !isSameSegment(syncedLocation, location) || (int) syncedLocation > fileSize;
-        try {
-            if (!isSameSegment(syncedLocation, nameLocation)) {
-                renameFile(syncedLocation);
+    /** Returns the end of the last recorded sync of {@code segment}, or 0. */
+    int getSyncedOffset(Segment segment) {
+        return Segment.getNumber(location) == segment.number ? (int) location : 0;
+    }
+
+    boolean hasPageCopy() {
+        return hasPageCopy;
+    }
+
+    static int getPageOffset(int offset) {
+        return offset - offset % PAGE_BYTES;
+    }
+
+    /** Writes the copied page into {@code bytes}, the contents of {@code segment}, unless they end before it does. */
+    void restorePage(Segment segment, ByteBuffer bytes) {
+        int endOffset = getSyncedOffset(segment);
+        if (hasPageCopy && contents.getLong(SALT_OFFSET) == segment.salt && endOffset <= bytes.limit()) {
+            ByteBuffer copy = contents.slice(PAGE_OFFSET, endOffset % PAGE_BYTES);
+            ByteBuffer page = bytes.slice(getPageOffset(endOffset), copy.limit());
+            if (!page.equals(copy)) {
+                LOG.warn(
+                        "restores the page at offset {} of {} from the sync marker",
+                        getPageOffset(endOffset),
+                        segment.path);
+                page.put(copy);
             }
-            long newFileSize = exceedsFileSize ? syncedFileSize : fileSize;
-            writeContents(syncedLocation, newFileSize);
-            if (exceedsFileSize) {
-                getChannel().force(false);
-            }
-            if (!isDurable) {
-                DurableFiles.syncDirectory(directory);
-                isDurable = true;
-            }
-            location = syncedLocation;
-            fileSize = newFileSize;
-        } catch (IOException e) {
-            fileSize = 0;
-            LOG.debug("cannot write the sync marker in {}, which the next sync retries: {}", directory, e.toString());
         }
     }
 
-    /** Must precede each truncation of the newest segment. */
-    void clearFileSize() throws IOException {
-        if (nameLocation < 0) {
+    /**
+     * Makes the end of a sync durable. It may be repeated after a failure, which empties the file so that it gets new blocks.
+     *
+     * @param lastPage begins with the bytes of the page of {@code endOffset} that precede that offset
+     */
+    void recordSync(Segment segment, int endOffset, ByteBuffer lastPage) throws IOException {
+        long newLocation = segment.getLocation(endOffset);
+        boolean isWritten = hasPageCopy && newLocation == location;
+        if (endOffset == 0 || (isWritten && isDurable)) {
             return;
         }
-        FileChannel file = getChannel();
-        fileSize = 0;
-        try {
-            writeContents(location, 0);
-        } catch (IOException e) {
-            if (file.size() > 0) {
-                throw e;
-            }
+        if (Segment.getNumber(nameLocation) != segment.number) {
+            renameFile(newLocation);
         }
-        file.force(false);
+        FileChannel file = getChannel();
+        hasPageCopy = false;
+        try {
+            if (!isWritten) {
+                encodeContents(segment, endOffset, lastPage);
+                while (contents.hasRemaining()) {
+                    file.write(contents, contents.position());
+                }
+            }
+            file.force(false);
+        } catch (IOException e) {
+            file.truncate(0);
+            throw e;
+        }
+        location = newLocation;
+        hasPageCopy = true;
+        if (!isDurable) {
+            DurableFiles.syncDirectory(directory);
+            isDurable = true;
+        }
     }
 
     @Override
@@ -134,32 +161,23 @@ final class SyncMarker implements AutoCloseable {
     /** Contents that are torn or unreadable are ignored. */
     private void readContents() {
         try {
-            ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(getPath(nameLocation)));
-            if (contents.limit() >= CONTENT_BYTES
-                    && contents.getInt(CHECKSUM_OFFSET) == computeChecksum(contents)
-                    && contents.getLong(0) >= nameLocation) {
-                location = contents.getLong();
-                fileSize = contents.getLong();
+            byte[] bytes = Files.readAllBytes(getPath(nameLocation));
+            contents.put(0, bytes, 0, Math.min(bytes.length, CONTENT_BYTES));
+            if (hasValidChecksum(LOCATION_CHECKSUM_OFFSET) && contents.getLong(0) >= nameLocation) {
+                location = contents.getLong(0);
+                hasPageCopy = hasValidChecksum(PAGE_CHECKSUM_OFFSET);
             }
         } catch (IOException e) {
             LOG.warn("cannot read {}: {}", getPath(nameLocation), e.toString());
         }
     }
 
-    /** A failed write empties the file, so that the next one gets a new block. */
-    private void writeContents(long newLocation, long newFileSize) throws IOException {
-        ByteBuffer contents =
-                ByteBuffer.allocate(CONTENT_BYTES).putLong(newLocation).putLong(newFileSize);
-        contents.putInt(computeChecksum(contents)).flip();
-        FileChannel file = getChannel();
-        try {
-            while (contents.hasRemaining()) {
-                file.write(contents, contents.position());
-            }
-        } catch (IOException e) {
-            file.truncate(0);
-            throw e;
-        }
+    private void encodeContents(Segment segment, int endOffset, ByteBuffer lastPage) {
+        Arrays.fill(contents.array(), (byte) 0);
+        contents.clear().putLong(0, segment.getLocation(endOffset));
+        contents.putInt(LOCATION_CHECKSUM_OFFSET, computeChecksum(LOCATION_CHECKSUM_OFFSET));
+        contents.putLong(SALT_OFFSET, segment.salt).put(PAGE_OFFSET, lastPage, 0, endOffset % PAGE_BYTES);
+        contents.putInt(PAGE_CHECKSUM_OFFSET, computeChecksum(PAGE_CHECKSUM_OFFSET));
     }
 
     private void renameFile(long newLocation) throws IOException {
@@ -179,14 +197,14 @@ final class SyncMarker implements AutoCloseable {
         return channel;
     }
 
-    private static int computeChecksum(ByteBuffer contents) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(contents.slice(0, CHECKSUM_OFFSET));
-        return (int) checksum.getValue();
+    private boolean hasValidChecksum(int checksumOffset) {
+        return contents.getInt(checksumOffset) == computeChecksum(checksumOffset);
     }
 
-    private static boolean isSameSegment(long firstLocation, long secondLocation) {
-        return Segment.getNumber(firstLocation) == Segment.getNumber(secondLocation);
+    private int computeChecksum(int byteCount) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(contents.array(), 0, byteCount);
+        return (int) checksum.getValue();
     }
 
     private Path getPath(long markedLocation) {

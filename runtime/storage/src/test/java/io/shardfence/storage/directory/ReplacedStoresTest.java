@@ -15,6 +15,7 @@ import io.shardfence.storage.TaskQueue;
 import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.segment.SegmentedLogStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacedStoresTest {
+    private static final int MANIFEST_BLOCK_BYTES = 32 << 10;
     private static final byte[] KEY = {1};
     private static final KeyRange RANGE = KeyRange.createClosed(KEY, KEY);
     private static final ByteString LAST_VALUE = ByteString.copyFromUtf8("value 2");
@@ -35,6 +37,7 @@ class ReplacedStoresTest {
     private final TaskQueue tasks = new TaskQueue();
     private ClusterFile file;
     private Path path;
+    private int previousFlushOffset;
     private int lastFlushOffset;
 
     @BeforeEach
@@ -50,6 +53,7 @@ class ReplacedStoresTest {
             path = data.getPath();
             for (int round = 0; round < 3; round++) {
                 ByteString value = ByteString.copyFromUtf8("value " + round);
+                previousFlushOffset = lastFlushOffset;
                 lastFlushOffset = (int) Files.size(findManifest());
                 log.saveMetadata(7, value);
                 tasks.waitForCallback(log::sync);
@@ -61,6 +65,8 @@ class ReplacedStoresTest {
 
     @Test
     void recordsBehindDamageInTheLogAreRead() throws IOException {
+        // The marker's copy of the last page would repair the damage.
+        Files.write(listFiles("log", ".synced").get(0), new byte[0]);
         Path segment = listFiles("log", ".log").get(0);
         flipBit(segment, Files.readString(segment, ISO_8859_1).indexOf("value 0"));
 
@@ -113,6 +119,26 @@ class ReplacedStoresTest {
                 RocksStateStore state = data.openStateStore(tasks)) {
             assertThat(state.get(KEY)).asString(ISO_8859_1).isEqualTo("value 1");
         }
+    }
+
+    /** The zeros begin at one record and end at another, which is the first of its block. */
+    @Test
+    void zeroedRecordsInsideTheManifestAreCorruption() throws IOException {
+        byte[] bytes = Files.readAllBytes(findManifest());
+        ByteBuffer damagedBytes = ByteBuffer.allocate(MANIFEST_BLOCK_BYTES + bytes.length - lastFlushOffset)
+                .put(bytes, 0, previousFlushOffset)
+                .put(MANIFEST_BLOCK_BYTES, bytes, lastFlushOffset, bytes.length - lastFlushOffset);
+        Files.write(findManifest(), damagedBytes.array());
+
+        expectCorruption("has zeroed records");
+    }
+
+    @Test
+    void zeroedEndOfTheManifestIsNoCorruption() throws IOException {
+        byte[] bytes = Arrays.copyOf(Files.readAllBytes(findManifest()), lastFlushOffset);
+        Files.write(findManifest(), Arrays.copyOf(bytes, 2 * MANIFEST_BLOCK_BYTES));
+
+        assertThat(readValueWithStartupLinks()).isEqualTo("value 1");
     }
 
     @Test

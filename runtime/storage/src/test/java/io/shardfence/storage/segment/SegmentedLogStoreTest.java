@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.storage.LogModel;
@@ -80,6 +79,7 @@ class SegmentedLogStoreTest {
     @Test
     void anyFlippedBitBeforeTheLastCommitIsReportedAsCorruption() throws IOException {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
+        removePageCopy();
         Path path = listSegments().get(0);
         byte[] bytes = Files.readAllBytes(path);
         int earlierCommitBytes = 4 * (2 * LogRecord.HEADER_BYTES + PAYLOAD.size());
@@ -105,7 +105,15 @@ class SegmentedLogStoreTest {
     @Test
     void flippedBitInTheLastCommitIsReportedAsCorruption() throws IOException {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
+        removePageCopy();
         flipBit(listSegments().get(0), 5 * COMMIT_BYTES - 1);
+        assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
+    }
+
+    @Test
+    void flippedBitInTheLastCommitBeforeTheCopiedPageIsReportedAsCorruption() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, PAGE_BYTES / COMMIT_BYTES + 1);
+        flipBit(listSegments().get(0), PAGE_BYTES - 1);
         assertCorrupt(LARGE_SEGMENT_BYTES, "lacks synced records");
     }
 
@@ -115,14 +123,6 @@ class SegmentedLogStoreTest {
         truncateFirstSegment(3 * COMMIT_BYTES);
         deleteSyncMarker();
         assertCorrupt(LARGE_SEGMENT_BYTES, ".synced is missing");
-    }
-
-    /** A power failure loses the marker's unsynced writes. */
-    @Test
-    void truncationBeyondALaggingSyncMarkerIsReportedAsCorruption() throws IOException {
-        writeCommitWithoutMarkerUpdate(PAYLOAD.size());
-        truncateFirstSegment(COMMIT_BYTES);
-        assertCorrupt(LARGE_SEGMENT_BYTES, "was truncated");
     }
 
     /** The larger commit extends the file, whose new size the crash loses. */
@@ -150,6 +150,7 @@ class SegmentedLogStoreTest {
         }
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).containsOnlyKeys(1, 2, 3);
 
+        removePageCopy();
         flipBit(listSegments().get(0), 2 * COMMIT_BYTES - 1);
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEqualTo(Map.of(3, new LogEnd(1, 7)));
 
@@ -157,31 +158,40 @@ class SegmentedLogStoreTest {
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEmpty();
     }
 
-    /** The disk destroys the whole page that it was writing when the power failed, and the marker's update is lost. */
+    /** The disk destroys the whole page that it was writing when the power failed, and the commit never ends. */
     @Test
     void syncedEntrySurvivesTheLossOfThePageInWhichTheNextCommitBegins() throws IOException {
         int entryCount = PAGE_BYTES / COMMIT_BYTES + 2;
-        byte[] marker;
-        int nextOffset;
-        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
-            store.append(1, 1, 1, PAYLOAD);
-            tasks.waitForCallback(store::sync);
-            marker = Files.readAllBytes(getSyncMarker());
-            for (int index = 2; index <= entryCount; index++) {
-                store.append(1, index, 1, PAYLOAD);
-                tasks.waitForCallback(store::sync);
-            }
-            nextOffset = Math.toIntExact(store.getByteCount());
-        }
-        Files.write(getSyncMarker(), marker);
+        writeEntries(LARGE_SEGMENT_BYTES, entryCount);
         byte[] bytes = Files.readAllBytes(listSegments().get(0));
-        int pageOffset = nextOffset - nextOffset % PAGE_BYTES;
-        Arrays.fill(bytes, pageOffset, pageOffset + PAGE_BYTES, (byte) 0);
+        Arrays.fill(bytes, PAGE_BYTES, 2 * PAGE_BYTES, (byte) 0);
         Files.write(listSegments().get(0), bytes);
 
         try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
-            long[] terms = store.recover().get(0).terms();
-            KnownBugs.expectFailure("torn-1", () -> assertThat(terms).hasSize(entryCount));
+            assertThat(store.recover().get(0).terms()).hasSize(entryCount);
+            assertThat(store.read(1, entryCount)).isEqualTo(PAYLOAD);
+        }
+    }
+
+    @Test
+    void keptLogIsReadWithTheCopyOfItsLastPage() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        flipBit(listSegments().get(0), 0);
+
+        assertThat(DamagedLogReader.isIntact(directory)).isTrue();
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEqualTo(Map.of(1, new LogEnd(5, 1)));
+    }
+
+    @Test
+    void startAddsThePageCopyToAMarkerOfRelease060() throws IOException {
+        writeEntries(LARGE_SEGMENT_BYTES, 5);
+        removePageCopy();
+        openStore(LARGE_SEGMENT_BYTES).close();
+
+        flipBit(listSegments().get(0), 0);
+
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            assertThat(store.read(1, 1)).isEqualTo(PAYLOAD);
         }
     }
 
@@ -422,6 +432,11 @@ class SegmentedLogStoreTest {
                 Files.delete(marker);
             }
         }
+    }
+
+    /** Leaves only the location and its checksum, as in release 0.6.0, so that damage in the last page is not repaired. */
+    private void removePageCopy() throws IOException {
+        Files.write(getSyncMarker(), Arrays.copyOf(Files.readAllBytes(getSyncMarker()), 20));
     }
 
     private Path getSyncMarker() {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -20,6 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 class SyncOrderTest {
     private static final String WRITE_EVENT = "jdk.FileWrite";
     private static final String SYNC_EVENT = "jdk.FileForce";
+    private static final int LARGE_COMMIT_BYTES = 600_000;
+    private static final List<String> CALLS_WITHOUT_PAGE_COPY = List.of(
+            "write marker", "sync marker", "sync directory", "write 1", "sync 1", "write marker", "sync marker");
 
     @TempDir
     private Path directory;
@@ -49,20 +54,35 @@ class SyncOrderTest {
                 .endsWith("write 1", "sync 1", "sync directory", "write 2", "sync 2", "write marker", "sync marker");
     }
 
+    @Test
+    void markerIsSyncedAfterEachCommitAndBeforeItsCallback() throws IOException {
+        TaskQueue tasks = new TaskQueue();
+        Path logDirectory = directory.resolve("log");
+        Path recordingPath = directory.resolve("calls.jfr");
+        try (SegmentedLogStore store = new SegmentedLogStore(logDirectory, tasks);
+                Recording recording = new Recording()) {
+            recording.enable(WRITE_EVENT).withoutThreshold();
+            recording.enable(SYNC_EVENT).withoutThreshold();
+            store.append(1, 1, 1, ByteString.EMPTY);
+            tasks.waitForCallback(store::sync);
+            recording.start();
+            store.append(1, 2, 1, ByteString.EMPTY);
+            tasks.waitForCallback(store::sync);
+            recording.dump(recordingPath);
+        }
+
+        assertThat(readCalls(recordingPath, logDirectory))
+                .containsExactly("write 1", "sync 1", "write marker", "sync marker");
+    }
+
     /** After a failed sync Linux keeps the pages readable but clean, so another sync alone would write nothing. */
     @Test
     void recoveryRewritesTheLastCommitBeforeItSyncs() throws IOException {
-        TaskQueue tasks = new TaskQueue();
-        ByteString payload = ByteString.copyFrom(new byte[600_000]);
-        Path logDirectory = directory.resolve("log");
-        try (SegmentedLogStore store = new SegmentedLogStore(logDirectory, tasks)) {
-            for (int index = 1; index <= 3; index++) {
-                store.append(1, index, 1, payload);
-                tasks.waitForCallback(store::sync);
-            }
-        }
+        Path logDirectory = writeLargeCommits();
+        emptyMarker(logDirectory);
 
-        assertThat(countBytesRewrittenByRecovery(logDirectory)).isEqualTo(2 * LogRecord.HEADER_BYTES + payload.size());
+        assertThat(countBytesRewrittenByRecovery(logDirectory, CALLS_WITHOUT_PAGE_COPY))
+                .isEqualTo(3 * LARGE_COMMIT_BYTES - SyncMarker.getPageOffset(2 * LARGE_COMMIT_BYTES));
     }
 
     @Test
@@ -70,13 +90,46 @@ class SyncOrderTest {
         Path logDirectory = Files.createDirectory(directory.resolve("log"));
         Segment segment = Segment.create(logDirectory, 1);
         try (SegmentWriter writer = new SegmentWriter(logDirectory, segment)) {
-            writer.commitBatches(List.of(new Batch(segment), new Batch(segment)));
+            writer.commitBatches(List.of(new Batch(segment)));
+            writer.commitBatches(
+                    Stream.generate(() -> new Batch(segment)).limit(200).toList());
         }
+        emptyMarker(logDirectory);
 
-        assertThat(countBytesRewrittenByRecovery(logDirectory)).isEqualTo(2 * LogRecord.HEADER_BYTES);
+        assertThat(countBytesRewrittenByRecovery(logDirectory, CALLS_WITHOUT_PAGE_COPY))
+                .isEqualTo(2 * SyncMarker.PAGE_BYTES);
     }
 
-    private long countBytesRewrittenByRecovery(Path logDirectory) throws IOException {
+    /** A power failure during the recovery can destroy each page that it writes. */
+    @Test
+    void recoveryRewritesOnlyTheCopiedPageOfAnAcknowledgedCommit() throws IOException {
+        List<String> expectedCalls = List.of("sync marker", "sync directory", "write 1", "sync 1");
+
+        assertThat(countBytesRewrittenByRecovery(writeLargeCommits(), expectedCalls))
+                .isBetween(1L, (long) SyncMarker.PAGE_BYTES);
+    }
+
+    private Path writeLargeCommits() {
+        TaskQueue tasks = new TaskQueue();
+        ByteString payload = ByteString.copyFrom(new byte[LARGE_COMMIT_BYTES - 2 * LogRecord.HEADER_BYTES]);
+        Path logDirectory = directory.resolve("log");
+        try (SegmentedLogStore store = new SegmentedLogStore(logDirectory, tasks, 4 * LARGE_COMMIT_BYTES)) {
+            for (int index = 1; index <= 3; index++) {
+                store.append(1, index, 1, payload);
+                tasks.waitForCallback(store::sync);
+            }
+        }
+        return logDirectory;
+    }
+
+    /** Nothing then shows that the last commit was synced. */
+    private static void emptyMarker(Path logDirectory) throws IOException {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(logDirectory, "*.synced")) {
+            Files.write(markers.iterator().next(), new byte[0]);
+        }
+    }
+
+    private long countBytesRewrittenByRecovery(Path logDirectory, List<String> expectedCalls) throws IOException {
         Path recordingPath = directory.resolve("calls.jfr");
         try (Recording recording = new Recording()) {
             recording.enable(WRITE_EVENT).withoutThreshold();
@@ -86,8 +139,7 @@ class SyncOrderTest {
             recording.dump(recordingPath);
         }
 
-        assertThat(readCalls(recordingPath, logDirectory))
-                .containsExactly("write marker", "sync marker", "write 1", "sync 1");
+        assertThat(readCalls(recordingPath, logDirectory)).isEqualTo(expectedCalls);
         return RecordingFile.readAllEvents(recordingPath).stream()
                 .filter(event ->
                         event.hasField("bytesWritten") && isInDirectory(event, logDirectory) && !isMarkerCall(event))
