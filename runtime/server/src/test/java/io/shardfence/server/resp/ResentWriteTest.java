@@ -18,7 +18,7 @@ class ResentWriteTest {
     void writeThatIsResentAfterALostReplyReturnsItsOriginalOutcome() {
         String lostReply = connection.exchangeBytes(COMMAND);
         assertThat(lostReply).isEqualTo("+OK\r\n");
-        connection.channel.close();
+        connection.channel.finishAndReleaseAll();
 
         EmbeddedChannel secondChannel = new EmbeddedChannel();
         connection.server.acceptConnection(secondChannel);
