@@ -26,6 +26,26 @@ and acknowledged a stop alone. It now waits like any other. And `recover --trust
 
 **Limit.** All witnesses can be ignorant only through further wrong disks: two of three servers, one of which has heard no coordinator since before the growth, or removed servers that still run.
 
+## Why the remainder has no fix
+
+Each pair of histories gives the restarted coordinator C the same disk, file and messages, for any length of time. So C acts the same in both.
+
+**Only outdated nodes.** C and its servers are copied at time t.
+
+| | History A | History B |
+|---|---|---|
+| After t | All lose power, and start again. | The group grows to three voters, which go on moving chunks. C and the servers that it can reach start on the copies, cut off from the others. |
+| A `stop` on C | Must be answered, or one coordinator never survives a restart (promises 8 and 9). | Must not be acknowledged (promise 1). |
+
+No rule before t helps, because the copies precede the growth, and no rule after t reaches them. A lease or a clock only makes A wait for an operator after a long power cut. What is left to choose is the number of witnesses.
+
+**Three servers.** In A, S1 is dead and C restarts beside S2 and S3. In B, S3 is cut off during the growth, and then C and S2 start on their copies and reach only S3. Spin finds B in 9 steps (`growth.pml` with three servers and one old disk).
+
+| Attempt | Result |
+|---|---|
+| C waits for all three | Holds, and A never resumes: one dead server ends every `stop`. |
+| The growth waits for all three (`maxUnawareCount = 0`) | Holds in the model, which has no removal. By reasoning it does not in the product: a dead S3 must be replaceable, or the group could never grow, and an S3 that was replaced while cut off knows as little. |
+
 **Shards.** No command changes the replica count. A shard with one voter has one replica, for which no old disk is covered.
 
 **Cost.** A single coordinator restarts 1.5 s later. It waits while too many servers are down, and the second coordinator votes up to a heartbeat later. If it restarts after `node add` of a coordinator, it waits for that node, or for `recover --trust-disks`.

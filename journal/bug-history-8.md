@@ -18,6 +18,8 @@ connections when it learns its own, before it opens a replica. All clusters from
 An old server that runs *while* the cluster is created can be heard before a shard forms. The new, empty cluster then logs the rollback, and must be created once more. A client does not compare the id.
 After all coordinators were bootstrapped again, a server that is emptied takes their id, and its peers refuse it. A tester found [three more gaps](bug-origin-1.md).
 
-**Cost.** 8 bytes in a handshake, and one flush on each coordinator. No model was changed, because a refused node is a silent one.
+**Cost.** 8 bytes in a handshake, and one flush on each coordinator.
+
+**Model.** I changed none, because a refused node is a silent one. The three gaps were all in *who* is refused. `creation.pml` was written afterwards: it re-creates this bug, the three gaps and two other mistakes, and finds no more within its bounds.
 
 **Tests.** `LostTopologyTest.diskFromBeforeTheRecreationChangesNothing`, `RefusalTest`.

@@ -9,7 +9,6 @@ The figures are those of 0.5.0.
 |---|---|
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
 | Copies | By reading: stalls-5 remains if the donor's leaders keep restarting. A simulation of that committed. |
-| Lost coordinators | In one run without a control, `backup` exited 3 and `export` 75 after a `shard add`, a reshard to it, and a new bootstrap of the only coordinator from the unedited file. |
 
 ## Faults
 

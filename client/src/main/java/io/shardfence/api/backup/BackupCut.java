@@ -72,7 +72,9 @@ public final class BackupCut implements AutoCloseable {
                 shards = cut.refineShards(space);
                 List<String> problems = BackupChecks.findGapsAndOverlaps(space, shards);
                 if (!problems.isEmpty()) {
-                    throw Failures.createRejected("chunks moved during the cut: " + problems.get(0));
+                    throw Failures.createRejected(
+                            "chunks moved during the cut, or the coordinators have lost entries or were"
+                                    + " bootstrapped from a cluster file that lacks a shard: " + problems.get(0));
                 }
                 return cut.oneInstant();
             }

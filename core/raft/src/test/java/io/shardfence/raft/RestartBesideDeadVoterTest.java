@@ -67,6 +67,25 @@ class RestartBesideDeadVoterTest {
     }
 
     @Test
+    void restartAmongFourVotersWaitsForTheDeadOne() {
+        TestCluster fourVoters = TestCluster.createFormed(4);
+        fourVoters.crashNode(4);
+        fourVoters.scheduler.runFor(REVOCATION_MS);
+        fourVoters.commitCommands(5);
+
+        fourVoters.restartNode(3);
+        fourVoters.scheduler.runFor(10_000);
+
+        assertThat(fourVoters.findLeader(GROUP)).isNull();
+        assertThat(fourVoters.getNode(3).host.getWaitingReplicas())
+                .singleElement()
+                .matches(waiting -> waiting.getMissingNodesList().equals(List.of(4)) && waiting.getTrustResumes());
+        fourVoters.getNode(3).host.trustDisks();
+        fourVoters.commitCommands(1);
+        fourVoters.waitForEqualStates();
+    }
+
+    @Test
     void proofEndsWhenTheRevokedVoterIsRemoved() {
         cluster.crashNode(3);
         cluster.scheduler.runFor(REVOCATION_MS);

@@ -270,7 +270,8 @@ final class PeerNetwork implements Network {
         if (!isSameCreation(hello.sourceId(), hello.creationId())) {
             throw new ProtocolException(
                     "node " + hello.sourceId() + " belongs to another creation of cluster " + clusterId
-                            + "; empty the data directory of the node that dates from before the cluster was created again");
+                            + "; if the whole cluster was created again, empty the data directory of the node that dates from before;"
+                            + " if only the coordinators were bootstrapped again, the older servers hold the only rows, so back them up");
         }
         if (dialedId != 0 && hello.sourceId() != dialedId) {
             throw new ProtocolException("it is node " + hello.sourceId() + ", not node " + dialedId);

@@ -82,6 +82,8 @@ enum Bounds {
     TWO_COORDINATORS(Specification.GROWTH, "hasPeer = true"),
     FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),
+    RECREATED_CLUSTER(Specification.CREATION, "maxDiskChanges = 2"),
+    KEPT_SERVERS(Specification.CREATION, "keepsServers = true"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),

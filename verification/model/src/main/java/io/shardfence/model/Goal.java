@@ -33,6 +33,8 @@ enum Goal {
     PAUSED_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PausedMoveIsAcknowledged"),
     PARTIAL_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PartialMoveIsAcknowledged"),
     SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
+    NEW_SHARD_FORMS(Bounds.RECREATED_CLUSTER, "NewShardForms"),
+    KEPT_SERVER_LOGS_ROLLBACK(Bounds.KEPT_SERVERS, "KeptServerLogsRollback"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),
     COPY_RESUMES_AFTER_ROLLBACK(Bounds.DONOR_ROLLBACK, "CopyResumesAfterRollback"),
     INCREMENT_FOLLOWS_ROLLBACK(Bounds.DONOR_ROLLBACK, "IncrementFollowsRollback"),

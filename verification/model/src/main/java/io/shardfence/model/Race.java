@@ -143,6 +143,23 @@ public enum Race implements KnownRace {
             Bounds.LOST_TOPOLOGIES, "LostPlacementIsNotAdopted", "A follower relays a topology that no leader has."),
     VERSION_NAMES_TOPOLOGY(
             Bounds.LOST_TOPOLOGIES, "ServerConverges", "Topologies match if their versions and placements do."),
+    NO_CREATION_ID(Bounds.RECREATED_CLUSTER, "CreationsStayApart", "Only the file's cluster id identifies a cluster."),
+    CONNECTION_OUTLIVES_ID(
+            Bounds.RECREATED_CLUSTER,
+            "CreationsStayApart",
+            "A node that learns its creation id keeps its connections."),
+    COORDINATORS_COMPARE_LATE(
+            Bounds.RECREATED_CLUSTER,
+            "CreationsStayApart",
+            "Coordinators compare no creation ids until a shard has formed."),
+    RELAY_OMITS_CREATION(
+            Bounds.RECREATED_CLUSTER, "FormedClusterIgnoresOldServer", "A relayed message names no creation id."),
+    COORDINATORS_REFUSE_EARLY(
+            Bounds.KEPT_SERVERS,
+            "KeptServersAreHeard",
+            "Coordinators refuse servers of another creation before a shard has formed."),
+    OLD_REPORT_ACTIVATES(
+            Bounds.KEPT_SERVERS, "KeptServersAreHeard", "A report of an earlier creation activates a shard."),
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),

@@ -15,6 +15,7 @@ enum Specification {
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     PAUSE("pause.pml", "VOTERS 5"),
     GROWTH("growth.pml", "SERVERS 4"),
+    CREATION("creation.pml", "NODES 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     BRANCHES_WITH_THREE_NODES("branches.pml", "NODES 3"),

@@ -18,6 +18,7 @@ final class Workspace implements AutoCloseable {
             "membership.pml",
             "pause.pml",
             "growth.pml",
+            "creation.pml",
             "rebuild.pml",
             "replacement.pml",
             "tables.pml",
