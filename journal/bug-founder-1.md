@@ -18,6 +18,9 @@ A wiped server has no stored topology, and still joins empty.
 
 **What remains.** A founder without any disk, as one that missed a new cluster's first start, equals a wiped one. If another replica is wiped and does not recover before that founder starts, the shard waits for `recover --trust-disks`.
 
+**Why it is left.** The waiting nodes see two empty disks and one log. They see the same if the founder had joined, had committed a write with the second replica alone, and both were wiped. Going on loses that write, and waiting loses nothing.
+Only a record outside the three could tell the cases apart: the coordinators would commit a grant for each founder's first start, before it counts. That looks safe, but is a new protocol with stored state, against a wait that one command ends. It was not built.
+
 **Cost.** Until such a shard's replicas change, a founder's disk from before `shard add` counts as old instead of empty. Beside a second wrong disk, which promise 9 excludes, it can then lose writes where it waited before.
 
 **Test.** `LostFounderTest.shardSurvivesAnEmptyDiskBeforeTheFounderReturns`, also with a wiped founder, which must wait.

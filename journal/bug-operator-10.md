@@ -18,6 +18,8 @@ therefore harmless. If an old disk has forgotten an election, the [branches](div
 **What remains.** If a founder dies between two peers' elections and its answer to the third, a matter of milliseconds, the shard is active and waits as in [stalls-7](bug-stalls-7.md). The permit is argued, not model-checked.
 By reasoning, activating a shard only when no live founder waits would close that window, but one cut link between two founders would then keep a shard forming that can serve. It was not built.
 
+Once the shard is active, no rule helps. A has recovered, B is dead, and C holds only the first entry. They see the same if C had committed a write with B alone, and then returned with its disk from before: one wrong disk, which promise 9 covers.
+
 **Cost.** One message type. Without `node remove` the shard forms only after the repair timeout.
 
 **Test.** `LostFounderTest`. It replaces `OperatorRecoveryTest`, which expected the wait to outlast `node remove`, and keeps its checks of `status` and of trusted disks.
