@@ -7,7 +7,6 @@ import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -28,6 +27,8 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.workload.OperatorClient;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,9 +84,19 @@ class StatusTruthTest {
         int follower = cluster.findCoordinatorLeader().orElseThrow().getId() % 3 + 1;
         cluster.getNetwork().blockLink(follower, follower % 3 + 1);
 
-        CheckReply check = checkRestart(follower);
+        assertThat(checkRestart(follower).getOk()).isFalse();
+    }
 
-        KnownBugs.expectFailure("audit-2", () -> assertThat(check.getOk()).isFalse());
+    @Test
+    void serverMayNotRestartJustAfterItsLinkToAnotherFollowerIsCut() {
+        List<Integer> followers =
+                new ArrayList<>(cluster.getTopology().getShards(0).getReplicasList());
+        followers.remove(
+                Integer.valueOf(cluster.findShardLeader(0).orElseThrow().getId()));
+        cluster.getNetwork().blockLink(followers.get(0), followers.get(1));
+
+        assertThat(checkRestart(followers.get(0)).getProblemsList())
+                .anyMatch(problem -> problem.getGroup().equals("shard 0"));
     }
 
     @Test

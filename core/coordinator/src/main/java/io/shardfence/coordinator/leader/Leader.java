@@ -148,7 +148,9 @@ public final class Leader implements StateListener {
         }
         if (Queries.isCheck(request)) {
             return health.prober()
-                    .submitCheck(probed -> answerQuery(call, () -> () -> health.answerCheck(request, probed)));
+                    .submitCheck(
+                            request.hasCanRestart(),
+                            probed -> answerQuery(call, () -> () -> health.answerCheck(request, probed)));
         }
         answerQuery(call, () -> queries.createTask(request));
         return true;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class HealthProber {
     /** A round writes an entry in every group, so this bounds the load that looping checks cause. */
     private static final long MIN_ROUND_INTERVAL_MS = 250;
 
+    /** A link between followers that was cut this long ago is suspected, and a heartbeat has told the group's leader. */
+    private static final long LINK_DETECTION_MS = 1_200;
+
     private static final long RESEND_INTERVAL_MS = 500;
     private static final int MAX_WAITING_CHECKS = 4_096;
 
@@ -32,17 +36,15 @@ public final class HealthProber {
     private final ShardReports reports;
     private final Supplier<Topology> topology;
     private final Supplier<RaftHost> raftHost;
-    private List<Consumer<Map<Integer, GroupHealth>>> waitingChecks = new ArrayList<>();
+    private final List<Check> waitingChecks = new ArrayList<>();
     private @Nullable Round round;
     private long nextRoundMs = Long.MIN_VALUE;
     private long nextResendMs;
 
+    private record Check(long earliestRoundMs, Consumer<Map<Integer, GroupHealth>> callback) {}
+
     private record Round(
-            long id,
-            long deadlineMs,
-            int shardCount,
-            List<Consumer<Map<Integer, GroupHealth>>> checks,
-            Map<Integer, GroupHealth> results) {}
+            long id, long deadlineMs, int shardCount, List<Check> checks, Map<Integer, GroupHealth> results) {}
 
     public HealthProber(
             Environment env, ShardReports reports, Supplier<Topology> topology, Supplier<RaftHost> raftHost) {
@@ -54,10 +56,12 @@ public final class HealthProber {
 
     /**
      * Passes {@code check} the results, by group, of a round that begins after this call. A group whose leader did not
-     * answer has none. Returns false if too many checks wait.
+     * answer has none. With {@code needsCurrentLinks}, the round begins only once every earlier cut of a link is detected.
+     * Returns false if too many checks wait.
      */
-    public boolean submitCheck(Consumer<Map<Integer, GroupHealth>> check) {
-        return waitingChecks.size() < MAX_WAITING_CHECKS && waitingChecks.add(check);
+    public boolean submitCheck(boolean needsCurrentLinks, Consumer<Map<Integer, GroupHealth>> check) {
+        long earliestRoundMs = env.scheduler().getNowMs() + (needsCurrentLinks ? LINK_DETECTION_MS : 0);
+        return waitingChecks.size() < MAX_WAITING_CHECKS && waitingChecks.add(new Check(earliestRoundMs, check));
     }
 
     /** Returns the members of the coordinator group without a probe, or null unless this node leads it. */
@@ -77,19 +81,20 @@ public final class HealthProber {
         if (current != null
                 && (nowMs >= current.deadlineMs() || current.results().size() > current.shardCount())) {
             round = null;
-            current.checks().forEach(check -> check.accept(current.results()));
+            current.checks().forEach(check -> check.callback().accept(current.results()));
         } else if (current != null && nowMs >= nextResendMs) {
             sendProbes(current, true);
         }
-        if (round == null && !waitingChecks.isEmpty() && nowMs >= nextRoundMs) {
+        Predicate<Check> isDue = check -> nowMs >= check.earliestRoundMs();
+        if (round == null && nowMs >= nextRoundMs && waitingChecks.stream().anyMatch(isDue)) {
             nextRoundMs = nowMs + MIN_ROUND_INTERVAL_MS;
             round = new Round(
                     env.random().nextLong(),
                     nowMs + ROUND_TIMEOUT_MS,
                     topology.get().getShardsCount(),
-                    waitingChecks,
+                    waitingChecks.stream().filter(isDue).toList(),
                     new TreeMap<>());
-            waitingChecks = new ArrayList<>();
+            waitingChecks.removeIf(isDue);
             sendProbes(round, false);
         }
     }
