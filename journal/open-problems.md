@@ -28,7 +28,6 @@ The figures are those of 0.5.0.
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
 | Placement | Retired shards keep their empty replicas. A drain still follows its rule. Shards on the same servers still exchange chunks. |
-| Copies | By reading: any refusal of a follower's file, also for an absent member or a change of leader, keeps that follower from exporting for 30 s. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 
 ## Missed targets

@@ -174,6 +174,20 @@ final class CopySender {
         return copy.sendsChanges() && caughtUpMoveId == copy.getMoveId();
     }
 
+    boolean isScanComplete() {
+        return acceptedCursor.getScanComplete();
+    }
+
+    boolean hasDoubled() {
+        return scanCredit.hasDoubled();
+    }
+
+    /** Returns this copy's share of its job's throttle, or Long.MAX_VALUE. */
+    long getMaxBytesPerSecond() {
+        long bytesPerSecond = copy.getDirective().getBytesPerSecond();
+        return bytesPerSecond == 0 ? Long.MAX_VALUE : bytesPerSecond;
+    }
+
     /** Adds what only the donor's leader knows. */
     void describeProgress(CopyReport.Builder line) {
         CopyWaitReason reason = getWaitReason();
@@ -256,6 +270,7 @@ final class CopySender {
             // Duplicates and refused writes have used the credit, and no batch will follow that earns it back.
             writeCredit.resetBalance();
         }
+        updatePriority();
         if (!canSend()) {
             return;
         }
@@ -298,7 +313,7 @@ final class CopySender {
             // An accepted batch implies all earlier ones.
             answered.forEach(this::onAcceptance);
         } else {
-            if (sent.request().getExporterNode() != 0) {
+            if (sent.request().getExporterNode() != 0 && mayHaveFailedFetch(reply, answered)) {
                 delegator.onFileRefused(sent.request().getExporterNode());
             }
             if (CopyRequests.isTableScan(sent.request()) && recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE) {
@@ -317,6 +332,21 @@ final class CopySender {
 
     void close() {
         discardInFlight();
+        server.copyScheduler().setPriority(this, false);
+    }
+
+    /** Without a server rate, a copy that has exhausted its credit is urgent, so it needs no priority to catch up. */
+    private void updatePriority() {
+        boolean needsPriority = isScanComplete()
+                ? server.pacer().hasRateLimit()
+                        && getState() == State.CATCHING_UP
+                        && !isCaughtUp()
+                        && !source.isComplete(acceptedCursor)
+                : isScanOutrun();
+        server.copyScheduler().setPriority(this, needsPriority && isRecipientWorking() && !isFailing());
+        if (!isScanComplete() && server.copyScheduler().isPreempted(this)) {
+            scanCredit.onPreemption();
+        }
     }
 
     private void checkOverdraft() {
@@ -448,11 +478,15 @@ final class CopySender {
 
     private boolean hasBatchDue() {
         return switch (getState()) {
-            case SCANNING_ROWS -> isThrottleOpen();
-            case SCANNING_TABLES -> isThrottleOpen() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
+            case SCANNING_ROWS -> canScan();
+            case SCANNING_TABLES -> canScan() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
             case CATCHING_UP -> hasChangesDue() && isThrottleOpen();
             default -> false;
         };
+    }
+
+    private boolean canScan() {
+        return isThrottleOpen() && !server.copyScheduler().isPreempted(this);
     }
 
     private boolean hasChangesDue() {
@@ -695,6 +729,13 @@ final class CopySender {
             caughtUpMoveId = copy.getMoveId();
             onReportChange.run();
         }
+    }
+
+    /** A recipient that waits, or whose cursor no request continues, refuses the file of any exporter. */
+    private boolean mayHaveFailedFetch(CopyReply refusal, List<Sent> answered) {
+        return recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
+                && answered.stream()
+                        .anyMatch(sent -> sent.request().getBatch().getFrom().equals(refusal.getCursor()));
     }
 
     /** A refusal that took long means that the recipient could not fetch the file, which another leader's link may allow. */

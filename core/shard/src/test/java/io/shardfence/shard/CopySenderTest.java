@@ -3,18 +3,23 @@ package io.shardfence.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyReport;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.shard.state.ScriptedShard;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopySenderTest {
@@ -26,6 +31,7 @@ class CopySenderTest {
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
     private final ScriptedReplica replica = new ScriptedReplica();
+    private final ExportDelegator delegator = new ExportDelegator(server.context, replica);
 
     /** A deposed leader's rows are older than the changes that the recipient's cursor already counts. */
     @Test
@@ -105,6 +111,53 @@ class CopySenderTest {
         assertThat(exhaustWriteCredit(sender)).isEqualTo(keyByteCount * 3 / 4);
     }
 
+    @Test
+    void sparsePassSkipsMoreKeysThanFitIntoABatch() {
+        startSender(MovePhase.MOVE_PHASE_COPY);
+        donor.writeRows(2_000, "");
+        donor.state.releaseChangeCaches();
+        CopyCursor from = CopyCursor.newBuilder()
+                .setScanComplete(true)
+                .setChangeCount(1_990)
+                .build();
+        List<CopyBatch> batches = new ArrayList<>();
+
+        donor.createSource(1).buildBatch(from, 4 << 10, batches::add);
+
+        server.scheduler.waitUntil(() -> !batches.isEmpty(), 10_000);
+        assertThat(batches.get(0).getRowsCount()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 0, false", "true, false, 0, true", "false, true, 0, true", "false, false, 1, true"})
+    void followerIsAvoidedOnlyIfItsFileMayHaveFailed(
+            boolean awaitsMember, boolean diskFull, int recipientPosition, boolean expectsExport) {
+        replica.voters = List.of(1, ScriptedServer.PEER);
+        donor.writeRows(2, "v".repeat(1 << 20));
+        CopySender sender = startSender(MovePhase.MOVE_PHASE_COPY);
+        sender.onReply(createRefusal(takeRequest(), CopyCursor.newBuilder()));
+        CopyCursor.Builder end = CopyCursor.newBuilder().setUsesTables(true).setAwaitsConfirmation(true);
+        delegator.onReply(ExportReply.newBuilder()
+                .setExportId(server.takeMessage(Envelope::hasExportRequest)
+                        .getExportRequest()
+                        .getExportId())
+                .setBatch(CopyBatch.newBuilder().setTo(end))
+                .build());
+        CopyRequest file = takeRequest();
+        assertThat(file.getExporterNode()).isEqualTo(ScriptedServer.PEER);
+        CopyCursor.Builder cursor = CopyCursor.newBuilder();
+        if (recipientPosition > 0) {
+            cursor.setUsesTables(true).getScanCursorBuilder().setPosition(recipientPosition);
+        }
+
+        sender.onReply(createRefusal(file, cursor).toBuilder()
+                .setAwaitsMember(awaitsMember)
+                .setDiskFull(diskFull)
+                .build());
+
+        assertThat(delegator.openExport().isDelegated()).isEqualTo(expectsExport);
+    }
+
     /** Returns the number of bytes that {@code sender} admitted. */
     private static int exhaustWriteCredit(CopySender sender) {
         ByteString key = ByteString.copyFromUtf8("unchanged");
@@ -124,13 +177,7 @@ class CopySenderTest {
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, phase));
         donor.state.updateChangeCaches(server.context.copyScheduler().getRecentChangesBudget());
         CopySender sender = new CopySender(
-                server.context,
-                donor.state,
-                replica,
-                donor.getCopy(1),
-                new ExportDelegator(server.context, new ScriptedReplica()),
-                new TableSizeLimit(),
-                () -> {});
+                server.context, donor.state, replica, donor.getCopy(1), delegator, new TableSizeLimit(), () -> {});
         server.scheduler.repeat(10, sender::advanceCopy);
         return sender;
     }

@@ -327,7 +327,10 @@ public final class CopySource {
         KeyRange range = ChangedKeys.getRange(copy, from.getScanCursor());
         StoreSnapshot snapshot = state.store.openSnapshot(range);
         buildCleanup = snapshot::close;
-        snapshot.readPage(List.of(range), MAX_CHANGES_PER_BATCH, maxBytes, page -> {
+        // Without a larger page, a sparse pass would spend a low rate on requests that carry hardly a row.
+        long keysPerNewChange = copy.changeCount / Math.max(1, endIndex - from.getChangeCount());
+        int pageBytes = (int) Math.max(maxBytes, Math.min(state.rules.getMaxPageBytes(), maxBytes * keysPerNewChange));
+        snapshot.readPage(List.of(range), MAX_CHANGES_PER_BATCH, pageBytes, page -> {
             cancelBuild();
             List<Change> changes = new ArrayList<>();
             for (int index = 0; index < page.keys().size(); index++) {
