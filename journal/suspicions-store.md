@@ -12,8 +12,8 @@ A model that audited 0.5.0 listed these from reading. Each has a verdict here.
 | A store is discarded on offers up to 15 s old | No protocol excludes it: both peers can as well be damaged just after the deletion. That is three wrong disks. The rules are now model-checked and simulated. | Reading; `replacement.pml`, `IntactCopiesTest` |
 | A torn write damages bytes outside itself | **Fixed** for pages of 4 KiB: [torn-1](bug-torn-1.md). | `PowerFailureTest` |
 | `dense-damage` misses its liveness limit | Not reproduced. Seeds 1, 2 and 3 passed on a busy machine, with 9 to 114 flips in exports alone. The cause of the failure in 0.4 is still unknown, and CI does not run the scenario. | Three runs on real processes |
-| A snapshot that does not fit is fetched again and again | It waits: the receiver keeps its rows and retries one file each second. It starts over only if its source drops the stalled snapshot, after more writes than its budget or when the shard has shrunk. That costs bandwidth, and no row. | Reading; `FullDiskTest.fullFollowerRecoversAfterAMoveAway` |
-| A long reader whose changed rows do not fit twice pins all ranges | Not fixed. It delays the return of space until the reader ends. The alternatives are to fill the disk or to fail the backup; see [the design](snapshot-renewal.md#bounds). | Reading |
+| A snapshot that does not fit is fetched again and again | The known issue [space-2](bug-space-2.md). The receiver keeps its rows and retries one file each second. It starts over only if its source drops the stalled snapshot, after more writes than its budget or when the shard has shrunk. That costs bandwidth, and no row. | Simulated |
+| A long reader whose changed rows do not fit twice pins all ranges | Not fixed. It delays the return of space until the reader ends. The alternatives are to fill the disk or to fail the backup; see [the design](snapshot-renewal.md#bounds). | `LongReaderTest.rowsThatDoNotFitOnTheDiskTwiceAreNotCopied` requires it. |
 | The manual says both that a failed log write is repeated, and that it ends the node | The troubleshooting page was wrong, and is corrected. `WriteRetry` repeats every write error that has no exception class of its own. | Reading; `StoreReplacementTest.badBlockAheadOfTheLogDoesNotBlockIt` |
 | `CheckpointsTest` timed out once | **No cause was found.** See [below](#checkpointstest). | About 3,400 runs |
 

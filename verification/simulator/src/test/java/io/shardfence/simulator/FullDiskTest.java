@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeTableFiles;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
@@ -92,6 +93,21 @@ class FullDiskTest {
         waitUntilEmptied(follower);
         assertThat(getReplicas(0)).isEqualTo(replicas);
         assertThat(writeRows(OPERATION_KIND_SET, 10)).isEqualTo(10);
+    }
+
+    @Test
+    void snapshotThatDoesNotFitIsNotFetchedAgain() {
+        startClusterWithCapacity(2 * CAPACITY_BYTES);
+        SimulatedNode follower = overfillFollower("waiting for disk space");
+        cluster.getScheduler().runFor(15_000);
+        long firstByteCount =
+                follower.getRaftHost().getTransfers().getStatistics().receivedByteCount();
+
+        assertThat(writeRows(OPERATION_KIND_SET, OVERFILL_ROW_COUNT)).isEqualTo(OVERFILL_ROW_COUNT);
+
+        long repeatedByteCount =
+                follower.getRaftHost().getTransfers().getStatistics().receivedByteCount() - firstByteCount;
+        KnownBugs.expectFailure("space-2", () -> assertThat(repeatedByteCount).isLessThan(CAPACITY_BYTES / 2));
     }
 
     @Test

@@ -10,7 +10,9 @@ import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
+import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
@@ -104,6 +106,22 @@ class ScrubTest {
 
         assertThat(status.getConflictingShardCount()).isEqualTo(1);
         assertThat(status.getOutvotedReplicaCount()).isZero();
+    }
+
+    @Test
+    void scanThatMeetsAWrongPositionIsAnsweredByAnotherReplica() {
+        startCluster(3, FULL_PAGE_BYTES);
+        SimulatedNode damagedLeader = getLeader();
+        flipPositionBit(damagedLeader);
+
+        var result = simulation.<QueryResult>awaitResult(callback -> simulation
+                .getOperator()
+                .getClient()
+                .client()
+                .scanKeys(RowCursor.getDefaultInstance(), 1, 30_000, callback));
+
+        assertThat(result.reply().getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
+        assertThat(cluster.getNode(result.node())).isNotSameAs(damagedLeader);
     }
 
     @Test

@@ -36,16 +36,16 @@ public final class RowSnapshot implements AutoCloseable {
                 ranges.stream().map(KeyRange::end).max(Arrays::compareUnsigned).orElse(none)));
     }
 
-    /** Reads from {@code from} until either limit is reached. The callback never runs within the call. */
+    /** Reads from {@code from} until either limit is reached, with {@link #checkPositions}. The callback never runs within the call. */
     public void readPage(RowCursor from, int maxRowCount, int maxBytes, Consumer<RowPage> onPage) {
         snapshot.readPage(
                 listRanges(from),
                 maxRowCount,
                 maxBytes,
-                page -> onPage.accept(RowPage.decode(page, UnsafeByteOperations::unsafeWrap)));
+                checkPositions(page -> onPage.accept(RowPage.decode(page, UnsafeByteOperations::unsafeWrap))));
     }
 
-    /** As {@link #readPage}, with the store's keys. */
+    /** As {@link #readPage}, with the store's keys, and without a check of positions. */
     void readRawPage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
         snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onPage);
     }
@@ -55,35 +55,28 @@ public final class RowSnapshot implements AutoCloseable {
         readCheckedPage(from, maxBytes, page -> onPage.accept(RowPage.decode(page, format::decodeValue)));
     }
 
-    /**
-     * Reads a page of a long scan under the pacer. No write or delete reaches a row at a wrong position, so that row may be
-     * outdated. As for a damaged block, the replica is then marked damaged, and {@code onPage} never runs.
-     */
+    /** Reads a page of a long scan under the pacer, with {@link #checkPositions}. */
     void readCheckedPage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
-        readStorePage(from, maxBytes, page -> {
-            if (page.keys().stream().anyMatch(StoreKeys::hasWrongPosition)) {
-                damageListener.accept(
-                        "a backup or snapshot has read a row whose stored position is not that of its key");
-            } else {
-                onPage.accept(page);
-            }
-        });
+        readStorePage(from, maxBytes, checkPositions(onPage));
     }
 
     void readStorePage(RowCursor from, int maxBytes, Consumer<StorePage> onPage) {
         snapshot.readBulkPage(listRanges(from), maxBytes, onPage);
     }
 
-    /** As {@link #readDecodedPage}, without pacing or a check of positions. If the read meets a damaged block, {@code onDamage} gets the rows before it. */
+    /** As {@link #readDecodedPage}, without pacing. If the read meets a damaged block or a wrong position, {@code onDamage} gets the rows before it. */
     public void readIntactRows(
             RowCursor from, int maxBytes, RowFormat format, Consumer<RowPage> onPage, Consumer<List<Row>> onDamage) {
-        snapshot.readPage(
-                listRanges(from),
-                Integer.MAX_VALUE,
-                maxBytes,
-                page -> onPage.accept(RowPage.decode(page, format::decodeValue)),
-                page -> onDamage.accept(
-                        RowPage.decode(page, format::decodeValue).rows()));
+        Consumer<StorePage> onDamagedPage = page -> onDamage.accept(
+                RowPage.decode(page, format::decodeValue).rows().subList(0, countRowsBeforeWrongPosition(page)));
+        Consumer<StorePage> onReadablePage = page -> {
+            if (countRowsBeforeWrongPosition(page) < page.keys().size()) {
+                onDamagedPage.accept(page);
+            } else {
+                onPage.accept(RowPage.decode(page, format::decodeValue));
+            }
+        };
+        snapshot.readPage(listRanges(from), Integer.MAX_VALUE, maxBytes, onReadablePage, onDamagedPage);
     }
 
     /**
@@ -110,6 +103,26 @@ public final class RowSnapshot implements AutoCloseable {
     @Override
     public void close() {
         snapshot.close();
+    }
+
+    /**
+     * No write or delete reaches a row at a wrong position, so that row may be outdated. As for a damaged block, the replica is then marked damaged, and {@code onPage} never runs.
+     */
+    private Consumer<StorePage> checkPositions(Consumer<StorePage> onPage) {
+        return page -> {
+            if (countRowsBeforeWrongPosition(page) < page.keys().size()) {
+                damageListener.accept(
+                        "a scan, backup or snapshot has read a row whose stored position is not that of its key");
+            } else {
+                onPage.accept(page);
+            }
+        };
+    }
+
+    private static int countRowsBeforeWrongPosition(StorePage page) {
+        return (int) page.keys().stream()
+                .takeWhile(key -> !StoreKeys.hasWrongPosition(key))
+                .count();
     }
 
     private List<KeyRange> listRanges(RowCursor from) {

@@ -9,6 +9,7 @@ import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,5 +40,30 @@ class PinnedRowsTest {
 
         assertThat(readRows).isEmpty();
         assertThat(causes).singleElement().asString().contains("position");
+    }
+
+    @Test
+    void salvageTakesARowAtAWrongPositionForADamagedBlock() {
+        FakeScheduler scheduler = new FakeScheduler(1);
+        ShardState state = new ScriptedShard(0, scheduler).state;
+        ByteString intactKey = ByteString.copyFromUtf8("{deleted}");
+        ByteString key = ByteString.copyFromUtf8("deleted");
+        long position = Positions.hashKey(key);
+        state.store.put(StoreKeys.encodeKey(StoreKeys.ROW, 0, position, intactKey), new byte[1]);
+        state.store.put(StoreKeys.encodeKey(StoreKeys.ROW, 0, position + 1, key), new byte[1]);
+        List<Row> rowsBeforeDamage = new ArrayList<>();
+
+        try (PinnedRows pinned = new PinnedRows(state)) {
+            pinned.getRows()
+                    .readIntactRows(
+                            RowCursor.getDefaultInstance(),
+                            1_000,
+                            pinned.getFormat(),
+                            page -> {},
+                            rowsBeforeDamage::addAll);
+            scheduler.runFor(10_000);
+        }
+
+        assertThat(rowsBeforeDamage).extracting(Row::getKey).containsExactly(intactKey);
     }
 }
