@@ -29,6 +29,8 @@ ran three times each for 4 s, alternately, at a load average of about 60:
 **On real processes.** A preloaded library killed a server with one replica at a random sync of its log, half of the time within its start, and zeroed or garbled the pages that were not yet synced. In 10 such failures, 0.6.0 lost an
 acknowledged row without an error once, and refused to start twice. In 60, this version always started, and restored 24 pages. No row was wrong.
 
+A cluster of 0.6.0 that was killed with moves in flight then ran on this version, on 0.6.0 and on this version again, with a `kill -9` between. It kept all 1,000 rows, and committed its job.
+
 **RocksDB's manifest** rewrites its last page too, and is not repaired. The same library was run for 40 starts on its syncs: 14 exited with corruption, and none served a wrong row. A group of three rebuilds such a node.
 If RocksDB opens an older state instead, the log replays the rest, or the node reports that it begins too late. One case was silent: RocksDB skips a block from a zeroed record on, and applies a later block that begins with a whole record.
 `ManifestCheck` now refuses that. It was shown only on a constructed file.

@@ -67,6 +67,26 @@ class ProcessEnvironmentTest {
         assertThat(identityFile).hasContent(identity);
     }
 
+    /** The JVM's own exit, with 143, could block for ever beside a compaction. */
+    @Test
+    void sigtermWhileTheStoresOpenEndsTheServerWithZero() throws Exception {
+        cluster.killNode("server-1");
+        FaultyDisk disk = new FaultyDisk(cluster);
+        disk.slowSyncs();
+        Path storeLog = cluster.getDataDirectory("server-1").resolve("state/LOG");
+        Files.delete(storeLog);
+
+        Process server = disk.startServer("server-1");
+        try {
+            TestCluster.waitUntil("the state store begins to open", () -> Files.exists(storeLog));
+            server.destroy();
+
+            assertThat(server.waitFor()).isZero();
+        } finally {
+            server.destroyForcibly();
+        }
+    }
+
     @Test
     void serverWithTooFewDescriptorsRefusesToStart() throws Exception {
         assertThat(restartServer("ulimit -n 512").err()).contains("the file descriptor limit is 512");

@@ -67,6 +67,8 @@ public final class NodeProcess {
     private volatile @Nullable DamagedStoreFiles storeReplacement;
     private volatile @Nullable GroupSizeFile groupSizeFile;
     private volatile boolean listening;
+    /** What SIGTERM or an exit runs. A node that is starting has nothing to hand over, and recovers as after a crash. */
+    private volatile Runnable shutdownAction = () -> haltProcess(0);
 
     private NodeProcess(
             ClusterFile file,
@@ -101,6 +103,7 @@ public final class NodeProcess {
         PlatformCheck.checkPlatform();
         ListenerSecurity security = ListenerSecurity.load(file, process.node);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> process.haltOnFailure(failure));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> process.shutdownAction.run(), "shardfence-shutdown"));
         try {
             DataDirectory directory = DataDirectory.open(file, process.node);
             try {
@@ -111,6 +114,8 @@ public final class NodeProcess {
                 Reference.reachabilityFence(directory);
             }
         } catch (ConfigException e) {
+            // The caller chooses the exit code.
+            process.shutdownAction = BackgroundWork::cancelAndWait;
             throw e;
         } catch (OutdatedStateException e) {
             process.haltOnFailure(StorageException.forCorruption(String.valueOf(e.getMessage())));
@@ -163,7 +168,7 @@ public final class NodeProcess {
         }
         // Last, because an answer on the HTTP port tells scripts that all ports are open.
         listeners.add(HttpServer.start(context));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(context, listeners), "shardfence-shutdown"));
+        shutdownAction = () -> shutDown(context, listeners);
         LOG.info(
                 "{} of cluster {} is listening on {}, ports {}{}",
                 node.name(),
@@ -313,9 +318,8 @@ public final class NodeProcess {
             if (runtimeFuture.isDone()) {
                 runtimeFuture.join().execute(() -> haltProcess(exitCode));
             }
-            BackgroundWork.cancelAndWait();
         } finally {
-            Runtime.getRuntime().halt(exitCode);
+            BackgroundWork.cancelAndHalt(exitCode);
         }
     }
 }

@@ -1,8 +1,11 @@
 package io.shardfence.storage.rocks;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** The flushes and compactions of all open databases, which share the process's native thread pools. */
 public final class BackgroundWork {
@@ -18,8 +21,20 @@ public final class BackgroundWork {
         OPEN_DATABASES.forEach(database -> database.cancelAllBackgroundWork(true));
     }
 
-    static synchronized void addDatabase(RocksDB database) {
+    /** Keeps the lock, so that no database opens before the process ends. */
+    public static synchronized void cancelAndHalt(int exitCode) {
+        try {
+            cancelAndWait();
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
+
+    /** A cancellation waits for this, because RocksDB begins to compact before the database is open. */
+    static synchronized RocksDB openDatabase(Options options, Path directory) throws RocksDBException {
+        RocksDB database = RocksDB.open(options, directory.toString());
         OPEN_DATABASES.add(database);
+        return database;
     }
 
     static synchronized void removeDatabase(RocksDB database) {

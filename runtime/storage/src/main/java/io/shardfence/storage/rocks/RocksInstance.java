@@ -63,9 +63,7 @@ final class RocksInstance implements AutoCloseable {
         try {
             DurableFiles.createDirectories(directory);
             ManifestCheck.checkManifest(directory);
-            RocksDB database = registerResource(RocksDB.open(options, directory.toString()));
-            BackgroundWork.addDatabase(database);
-            return database;
+            return registerResource(BackgroundWork.openDatabase(options, directory));
         } catch (RocksDBException e) {
             close();
             throw createError("open", e);
