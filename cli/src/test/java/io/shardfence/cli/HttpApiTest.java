@@ -53,6 +53,34 @@ class HttpApiTest {
         assertThat(conflict.at("/outcome/status").asText()).isEqualTo("id_conflict");
     }
 
+    /** The half-close is what the node sees of a close, and lets the test wait for the response. */
+    @Test
+    void startThatWasAbandonedAtAPausedNodeReleasesNoLaterStop() throws IOException, InterruptedException {
+        NodeEntry server = CLUSTER.getFirstServer();
+        String body = "{\"id\":\"abandoned\"}";
+        String response;
+        try (Socket socket = new Socket(server.host(), server.httpPort())) {
+            socket.setSoTimeout(30_000);
+            CLUSTER.signalNode(server.name(), "STOP");
+            try {
+                socket.getOutputStream()
+                        .write(
+                                ("POST /v1/start HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: "
+                                                + body.length() + "\r\n\r\n" + body)
+                                        .getBytes(ISO_8859_1));
+                socket.shutdownOutput();
+                CLUSTER.sendPost(NODE, "/v1/stop", "{\"id\":\"later\"}").expectJson(200);
+            } finally {
+                CLUSTER.signalNode(server.name(), "CONT");
+            }
+            response = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+
+        CLUSTER.sendPost(NODE, "/v1/start", "{\"id\":\"unbroken\",\"stop_id\":\"later\"}")
+                .expectJson(200);
+        assertThat(response).startsWith("HTTP/1.1 503").contains("observed_holds");
+    }
+
     @Test
     void reshardCommitsAndItsAbortIsTooLate() {
         CLUSTER.sendPost(NODE, "/v1/jobs", "{\"id\":\"a/b c\",\"kind\":\"reshard\",\"range\":\"0%..25%\",\"to\":[2]}")

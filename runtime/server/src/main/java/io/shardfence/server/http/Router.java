@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +58,8 @@ record Router(RequestGuard guard, List<Route> routes) {
     }
 
     /** The future never completes exceptionally. */
-    static CompletableFuture<Response> runHandler(Match match, byte[] body, String clientHost) {
+    static CompletableFuture<Response> runHandler(
+            Match match, byte[] body, String clientHost, Supplier<CompletableFuture<Boolean>> connectionCheck) {
         if (!(match instanceof Admitted admitted)) {
             return completedFuture(((Refused) match).response());
         }
@@ -65,8 +67,8 @@ record Router(RequestGuard guard, List<Route> routes) {
             if (admitted.route().method().equals("GET") && body.length > MAX_GET_BODY_BYTES) {
                 throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
             }
-            Request request =
-                    new Request(admitted.pathVariables(), admitted.target().parameters(), body, clientHost);
+            Request request = new Request(
+                    admitted.pathVariables(), admitted.target().parameters(), body, clientHost, connectionCheck);
             return admitted.route().handler().handleRequest(request).exceptionally(Router::reportFailure);
         } catch (RuntimeException e) {
             return completedFuture(createFailureResponse(e));
