@@ -56,6 +56,9 @@ public final class CoordinatorNode implements Endpoint {
     /** Fewer voters have no quorum without one of them, and five recover without a token. */
     private static final int TOKEN_VOTER_COUNT = 3;
 
+    /** Longer than an election, and than the start of the other restored coordinators by one script. */
+    private static final long UNKNOWN_COORDINATOR_DELAY_MS = 5_000;
+
     private final Environment env;
     private final Network network;
     private final ClusterSpec spec;
@@ -71,6 +74,7 @@ public final class CoordinatorNode implements Endpoint {
     private final LinkHandover handover;
     private final PossibleVoters possibleVoters;
     private Topology topology;
+    private long leaderOrStartTimeMs;
     private Consumer<Topology> topologyListener = changed -> {};
     private @Nullable LocalReplica machine;
 
@@ -127,6 +131,7 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     public void start() {
+        leaderOrStartTimeMs = env.scheduler().getNowMs();
         updateNodes();
         raftHost.start();
         List<Integer> founders = Membership.getMembers(spec.getTopology(), NodeRole.NODE_ROLE_COORDINATOR);
@@ -190,7 +195,9 @@ public final class CoordinatorNode implements Endpoint {
                 if (peer > 0 && message.getRaft().getHeartbeat().getSharesGroup()) {
                     addPossibleVoter(peer);
                 }
-                raftHost.onMessage(peer, message.getRaft());
+                if (acceptsRaftMessages(peer)) {
+                    raftHost.onMessage(peer, message.getRaft());
+                }
             }
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
@@ -219,6 +226,22 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
+    /**
+     * An unknown coordinator is of a discarded history, or this replica has missed its addition. In the second case the known
+     * members name it, or have no leader. See journal/bug-manual-1.md.
+     */
+    private boolean acceptsRaftMessages(int peer) {
+        return !isUnknownNode(peer)
+                || raftHost.isKnownMember(peer)
+                || (machine != null && machine.getReplica().getLeader() == peer)
+                || env.scheduler().getNowMs() - leaderOrStartTimeMs >= UNKNOWN_COORDINATOR_DELAY_MS;
+    }
+
+    private boolean isUnknownNode(int peer) {
+        ClusterState state = machine == null ? null : machine.getState();
+        return state != null && state.isUnknownNode(peer);
+    }
+
     private void onTokenRedemption(int peer, TokenRedemption redemption) {
         Leader leader = getLeader();
         ClusterState state = machine == null ? null : machine.getState();
@@ -235,14 +258,14 @@ public final class CoordinatorNode implements Endpoint {
                                                 redemption.toBuilder().setGranted(false))
                                         .build());
             }
-        } else if (leader != null) {
+        } else if (leader != null && !isUnknownNode(peer)) {
             leader.redeemToken(peer, redemption);
         }
     }
 
     private void onReport(int peer, ShardReport report) {
         int shard = report.getShard();
-        if (peer <= 0 || shard < 0 || shard >= Limits.MAX_SHARD_COUNT) {
+        if (peer <= 0 || shard < 0 || shard >= Limits.MAX_SHARD_COUNT || isUnknownNode(peer)) {
             return;
         }
         ShardReport previous = reports.getReport(shard);
@@ -271,6 +294,14 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
+        Leader currentLeader = getLeader();
+        if (heartbeat.getSuspended()) {
+            if (currentLeader != null && peer > 0) {
+                currentLeader.onSuspendedHeartbeat(peer, heartbeat);
+                links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, true, null);
+            }
+            return;
+        }
         if (peer > 0 && heartbeat.getSavedCoordinatorsCount() > 0) {
             heartbeat.getLinkedCoordinatorsList().forEach(this::addPossibleVoter);
             heartbeat.getSavedCoordinatorsList().forEach(this::addPossibleVoter);
@@ -294,6 +325,10 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void runTick() {
+        int leaderId = machine == null ? 0 : machine.getReplica().getLeader();
+        if (leaderId != 0 && !isUnknownNode(leaderId)) {
+            leaderOrStartTimeMs = env.scheduler().getNowMs();
+        }
         Leader leader = getLeader();
         ClusterState state = machine == null ? null : machine.getState();
         if (leader != null) {

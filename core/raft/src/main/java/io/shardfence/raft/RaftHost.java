@@ -39,6 +39,7 @@ public final class RaftHost {
     private static final long AUDIT_INTERVAL_MS = 1_000;
 
     private final HostContext host;
+    private final Set<Integer> knownMembers = new TreeSet<>();
     private final KeyValueStore nodeStore;
     private final IsolationMonitor isolation;
     private final List<Integer> unsyncedRemovals = new ArrayList<>();
@@ -273,6 +274,19 @@ public final class RaftHost {
                 .filter(group -> !group.recovery.isComplete())
                 .map(group -> group.recovery.describeWait())
                 .toList();
+    }
+
+    /** Returns whether a local replica names {@code node} as a member or waits for it, or did so at an earlier call. */
+    public boolean isKnownMember(int node) {
+        if (!knownMembers.contains(node)
+                && (host.groups.values().stream()
+                                .anyMatch(group -> group.getMembers().contains(node))
+                        || getWaitingReplicas().stream()
+                                .anyMatch(
+                                        waiting -> waiting.getMissingNodesList().contains(node)))) {
+            knownMembers.add(node);
+        }
+        return knownMembers.contains(node);
     }
 
     /** Describes the replicas that need a snapshot. Until it is complete, each counts as an empty disk. */

@@ -46,9 +46,14 @@ import io.shardfence.transfer.Detours;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
 public final class ServerNode implements Endpoint {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
+
     static final long TICK_INTERVAL_MS = 20;
     private static final long HEARTBEAT_INTERVAL_MS = 500;
     /** Long enough for an acknowledgement to arrive through a relay. */
@@ -59,8 +64,10 @@ public final class ServerNode implements Endpoint {
 
     private static final int CAPACITY_PER_UNUSABLE_BYTE = 1_024;
     private static final byte[] TOPOLOGY_KEY = {'t'};
+    private static final byte[] SUSPENDED_KEY = {'u'};
 
     private final Network network;
+    private final PeerFilter peerFilter;
     private final ServerContext server;
     private final TransferControl transferControl;
     private final HostedShards shards;
@@ -78,14 +85,16 @@ public final class ServerNode implements Endpoint {
 
     /** {@code seed} has version 0 and supplies addresses until a coordinator sends the topology. */
     public ServerNode(
-            Environment env,
+            Environment directEnv,
             LogStore logStore,
             StateStore stateStore,
             SavedRows savedRows,
             Topology seed,
             ShardRules rules,
             RaftOptions options) {
-        network = env.network();
+        network = directEnv.network();
+        peerFilter = new PeerFilter(network, peer -> getRaftHost().isKnownMember(peer));
+        Environment env = directEnv.withNetwork(peerFilter);
         ShardDirectory directory = new ShardDirectory(seed);
         relayedClients = new RelayedClients(env.network());
         coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory);
@@ -124,6 +133,7 @@ public final class ServerNode implements Endpoint {
             server.directory().setTopology(Protos.parse(Topology.parser(), stored));
         }
         savedCoordinators = Topologies.listCoordinators(getTopology());
+        setSuspended(raftHost.getNodeStore().get(SUSPENDED_KEY) != null);
         publishTopology();
         raftHost.start();
         shards.applyTopology(getTopology(), raftHost);
@@ -178,7 +188,8 @@ public final class ServerNode implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        if (server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
+        if (!peerFilter.acceptsMessage(peer, message)
+                || server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
             return;
         }
         switch (message.getBodyCase()) {
@@ -263,7 +274,7 @@ public final class ServerNode implements Endpoint {
         for (Operation operation : request.getOperationsList()) {
             PendingOperation pending = new PendingOperation(peer, operation, nowMs, request.getConfirmedTime());
             boolean admitted = server.replies().admitOperation(pending);
-            ShardReplica shard = shards.find(operation.getShard());
+            ShardReplica shard = findServingShard(operation.getShard());
             if (admitted && shard != null) {
                 shard.onOperation(pending);
             } else {
@@ -327,7 +338,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onQuery(int peer, ShardQuery query) {
-        ShardReplica shard = shards.find(query.getShard());
+        ShardReplica shard = findServingShard(query.getShard());
         if (query.getBackup().hasLoad() || query.getBackup().hasProbe()) {
             QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
         } else if (shard != null) {
@@ -371,6 +382,10 @@ public final class ServerNode implements Endpoint {
         if (heartbeat.hasServerBytesPerSecond()) {
             transferControl.applySettings(heartbeat);
         }
+        if (heartbeat.hasSuspend() && heartbeat.getSuspend() != peerFilter.isSuspended()) {
+            setSuspended(heartbeat.getSuspend());
+            saveSuspension();
+        }
         if (!Topologies.canReplace(heartbeat, getTopology())) {
             return;
         }
@@ -391,9 +406,31 @@ public final class ServerNode implements Endpoint {
         });
     }
 
+    private void setSuspended(boolean suspended) {
+        if (suspended) {
+            LOG.error(
+                    "node {} joined after the volume snapshots from which the cluster was restored, so it serves no replica;"
+                            + " stop it, empty its data directory, and use 'node add' to add it again",
+                    server.env().nodeId());
+        } else if (peerFilter.isSuspended()) {
+            LOG.info("node {} serves its replicas again", server.env().nodeId());
+        }
+        peerFilter.setSuspended(suspended);
+    }
+
+    /** A later {@code node add} can assign this node's id again, after which only the disk shows that it is no member. */
+    private void saveSuspension() {
+        if (peerFilter.isSuspended()) {
+            raftHost.getNodeStore().put(SUSPENDED_KEY, new byte[] {1});
+        } else {
+            raftHost.getNodeStore().delete(SUSPENDED_KEY);
+        }
+        raftHost.requestFlush();
+    }
+
     /** Tells the topology to a client that reaches none of the coordinators that it knows. */
     private void onAdminRequest(int peer, AdminRequest request) {
-        if (request.hasTopology()) {
+        if (request.hasTopology() && !peerFilter.isSuspended()) {
             AdminReply.Builder reply =
                     AdminReply.newBuilder().setRequestId(request.getRequestId()).setTopology(getTopology());
             server.send(peer, Lane.BULK, Envelope.newBuilder().setAdminReply(reply));
@@ -401,6 +438,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void publishTopology() {
+        peerFilter.setTopology(getTopology());
         network.setCreationIds(
                 Topologies.getCreationIds(getTopology(), server.env().nodeId()));
         server.env().network().setNodes(getTopology().getNodesList());
@@ -410,8 +448,12 @@ public final class ServerNode implements Endpoint {
     }
 
     private boolean leadsShard(int shardId) {
-        ShardReplica shard = shards.find(shardId);
+        ShardReplica shard = findServingShard(shardId);
         return shard != null && shard.getView().leader();
+    }
+
+    private @Nullable ShardReplica findServingShard(int shardId) {
+        return peerFilter.isSuspended() ? null : shards.find(shardId);
     }
 
     private void runTick() {
@@ -463,6 +505,7 @@ public final class ServerNode implements Endpoint {
                         .setTopologyVersion(getTopology().getVersion())
                         .setTopologyLeadershipId(getTopology().getLeadershipId())
                         .setPlacementDecision(getTopology().getPlacementDecision())
+                        .setSuspended(peerFilter.isSuspended())
                         .addAllSavedCoordinators(savedCoordinators)
                         .setLegacyPlacement(Topologies.getLegacyPlacement(getTopology()))
                         .setDisk(describeDisk())

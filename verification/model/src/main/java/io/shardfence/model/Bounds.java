@@ -87,6 +87,8 @@ enum Bounds {
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),
+    JOINER_AFTER_RESTORE(Specification.JOINERS, "restoresServers = true"),
+    JOINER_AFTER_ROLLBACK(Specification.JOINERS, "restoresServers = false"),
     RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 1; campaigners = 5"),
     TRUSTED_VOLUMES(
             Specification.BRANCHES_WITH_THREE_NODES,

@@ -45,6 +45,7 @@ enum Goal {
     SNAPSHOT_PRECEDES_SPLIT(Bounds.TWO_SPLITS, "SnapshotPrecedesSplit"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
     LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
+    SUSPENDED_ID_IS_ASSIGNED_AGAIN(Bounds.JOINER_AFTER_RESTORE, "SuspendedIdIsAssignedAgain"),
     LOST_VERSION_IS_PASSED(Bounds.LOST_TOPOLOGIES, "LostVersionIsPassed"),
     LATE_REPLICA_IS_REBUILT(Bounds.RESTORED_VOLUMES, "LateReplicaIsRebuilt"),
     TRUSTED_REPLICA_YIELDS(Bounds.TRUSTED_VOLUMES, "TrustedReplicaYields"),

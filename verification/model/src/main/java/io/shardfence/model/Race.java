@@ -160,6 +160,12 @@ public enum Race implements KnownRace {
             "Coordinators refuse servers of another creation before a shard has formed."),
     OLD_REPORT_ACTIVATES(
             Bounds.KEPT_SERVERS, "KeptServersAreHeard", "A report of an earlier creation activates a shard."),
+    UNASSIGNED_NODE_REPORTS(
+            Bounds.JOINER_AFTER_RESTORE, "RestoreIsNoRollback", "A node without an assigned id can log the rollback."),
+    UNKNOWN_NODE_REPLICATES(
+            Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A server takes Raft messages from any node."),
+    SUSPENSION_IS_VOLATILE(
+            Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A restart ends a server's suspension."),
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),

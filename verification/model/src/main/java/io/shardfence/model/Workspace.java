@@ -32,6 +32,7 @@ final class Workspace implements AutoCloseable {
             "split.pml",
             "rollback.pml",
             "topologies.pml",
+            "joiners.pml",
             "branches.pml",
             "shard.pml",
             "state.pml",

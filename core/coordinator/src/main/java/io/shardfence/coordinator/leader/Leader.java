@@ -210,6 +210,10 @@ public final class Leader implements StateListener {
         formationPermits.onHeartbeat(node, heartbeat);
     }
 
+    public void onSuspendedHeartbeat(int node, ServerHeartbeat heartbeat) {
+        rollbackDetector.onSuspendedHeartbeat(node, heartbeat);
+    }
+
     public void redeemToken(int node, TokenRedemption request) {
         proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {
             Envelope reply = Envelope.newBuilder()

@@ -1,14 +1,22 @@
 package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.Decision;
+import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MarkRollback;
+import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * --trust-disks}. If they held a {@link Decision} on which a shard or server has acted, going on would reuse copy ids and end
  * the freezes of committed moves, so it logs the rollback. Otherwise it only passes the lost terms and topology versions.
  *
+ * <p>Only members are evidence. A server that joined after the snapshots of a restore of volumes is suspended instead.
+ *
  * <p>A deposed leader also sees later decisions and terms, but can neither commit a proposal nor confirm a read after that.
  */
 final class RollbackDetector {
@@ -24,6 +34,7 @@ final class RollbackDetector {
 
     private final LeaderContext context;
     private final Proposer proposer;
+    private final Set<Integer> unknownServers = new TreeSet<>();
     private boolean isMarking;
     private boolean isPassingTerm;
     private boolean isPassingVersion;
@@ -48,12 +59,14 @@ final class RollbackDetector {
         if (isMarking || context.state().isRolledBack()) {
             return;
         }
+        if (context.state().isUnknownNode(node)) {
+            suspendIfDiscarded(node, heartbeat);
+            return;
+        }
         Topology topology = context.state().getTopology();
         Decision decision = heartbeat.getPlacementDecision();
         boolean isServer = !Topologies.listCoordinators(topology).contains(node);
-        if (isServer
-                && !decision.equals(topology.getPlacementDecision())
-                && !context.state().decisions.contains(decision)) {
+        if (isServer && isLostDecision(decision)) {
             markRollback(MarkRollback.newBuilder().setServer(node).setDecision(decision));
         } else if (Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), topology)) {
             markRollback(MarkRollback.newBuilder().setServer(node));
@@ -63,6 +76,61 @@ final class RollbackDetector {
                         && heartbeat.getTopologyLeadershipId() != topology.getLeadershipId())) {
             passTopologyVersion(heartbeat.getTopologyVersion());
         }
+    }
+
+    /** The coordinators may have lost entries after all, or the disks from before the restore may be back. */
+    void onSuspendedHeartbeat(int node, ServerHeartbeat heartbeat) {
+        if (context.state().isRolledBack() || !hasLostPlacement(heartbeat)) {
+            sendSuspension(node, false);
+        }
+    }
+
+    private void suspendIfDiscarded(int node, ServerHeartbeat heartbeat) {
+        if (!hasLostPlacement(heartbeat)) {
+            return;
+        }
+        if (unknownServers.add(node)) {
+            LOG.warn(
+                    "ignoring server={}, whose addition is not in the log: it joined after the snapshots of a restore of"
+                            + " volumes, or the coordinators have lost entries",
+                    node);
+        }
+        context.replica()
+                .confirmRead(confirmed -> context.env().scheduler().schedule(0, () -> {
+                    if (confirmed && !isMarking && context.state().isUnknownNode(node) && hasRestoredMajority()) {
+                        sendSuspension(node, true);
+                    }
+                }));
+    }
+
+    /** Without such servers, those that are unknown may hold the only rows. */
+    private boolean hasRestoredMajority() {
+        List<ServerHeartbeat> heartbeats = context.state().getTopology().getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .map(node -> context.liveness().getRecentHeartbeat(node.getId()))
+                .toList();
+        long restoredCount = heartbeats.stream()
+                .filter(heartbeat -> heartbeat.getTopologyVersion() > 0 && !hasLostPlacement(heartbeat))
+                .count();
+        return restoredCount >= Groups.getQuorumSize(heartbeats.size());
+    }
+
+    private void sendSuspension(int node, boolean suspend) {
+        Envelope message = Envelope.newBuilder()
+                .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder().setSuspend(suspend))
+                .build();
+        context.env().network().send(node, Lane.CONTROL, message);
+    }
+
+    private boolean hasLostPlacement(ServerHeartbeat heartbeat) {
+        return isLostDecision(heartbeat.getPlacementDecision())
+                || Topologies.isLostPlacement(
+                        heartbeat.getLegacyPlacement(), context.state().getTopology());
+    }
+
+    private boolean isLostDecision(Decision placementDecision) {
+        return !placementDecision.equals(context.state().getTopology().getPlacementDecision())
+                && !context.state().decisions.contains(placementDecision);
     }
 
     private void markRollback(MarkRollback.Builder mark) {

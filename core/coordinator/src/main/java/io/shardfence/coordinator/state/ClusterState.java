@@ -297,6 +297,14 @@ public final class ClusterState implements CoordinatorView {
         return action.hasCommitMove() || action.hasCommitJob() || action.hasUpdateTopology();
     }
 
+    /**
+     * Returns whether {@code node} joined after this state, which has logged no rollback. On a leader, such a node is from after the
+     * snapshots of a restore of volumes, unless a member shows that the coordinators alone have lost entries.
+     */
+    public boolean isUnknownNode(int node) {
+        return !rolledBack && !membership.wasAssigned(node);
+    }
+
     /** Returns whether this state is known to be older than what shards have acted on. That is permanent. */
     public boolean isRolledBack() {
         return rolledBack;

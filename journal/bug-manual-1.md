@@ -1,0 +1,35 @@
+# manual-1, manual-2: nodes that joined after the volume snapshots
+
+**Found by** a model following the manual's restore procedure. Nodes that joined after the snapshots have none, so they started with their own directories. One such server's heartbeat logged the permanent rollback.
+Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a restored shard. Two such coordinators formed a second group.
+
+**Cause.** They have the cluster's creation id, and nothing else was compared. [Branches](diverged-logs.md) do not help: the restored replicas have heard from every member that they know.
+
+**Fix.** No rule may rest on one node's topology alone, because a node that missed a real addition sees the same messages.
+
+| Node | Rule | After a real addition |
+|---|---|---|
+| Coordinator leader | A node whose id it has never assigned is no evidence of a rollback, and gets no token. | If the coordinators alone have lost the addition, a member's heartbeat shows it. |
+| Coordinator leader | After a read confirmation it suspends such a server, if a majority of its own servers have no lost placement. The server saves that. | The suspension ends when the log has that server's placement, or a rollback. |
+| Server | It takes no message for a replica from an id above its topology's, unless one of its replicas names that node. | A coordinator or any known member of the group tells it. |
+| Coordinator | Likewise, but only until it has had no known leader for 5 s. | The same, or it waits 5 s. |
+
+| Other option | Why not |
+|---|---|
+| Refuse the connection | A stale node could not learn the topology from a new coordinator, nor serve a new router. |
+| Make the later server exit | If the coordinators alone have lost entries, it may have the only rows, and the member that shows this may start later. |
+| Log the rollback if no member is heard for a while | The restored servers may start last. No chunk moves without them anyway. |
+
+## What cannot be fixed
+
+- **Later servers that hear no coordinator** (manual-1). If they can recover a group by themselves, their disks and messages are those of a run without a restore in which all other nodes are down. A shard must serve in that run.
+  Only clients that reach those servers are affected.
+- **Later coordinators that start first** (manual-2). Let c4 and c5 have replaced c1 and c2. The restored c3 hears them, and not c1 and c2. That is the run without a restore in which c3 alone has an old disk, where it must recover from them.
+  Likewise a restored server must take the topology of coordinators that have replaced all that it knows.
+
+So the manual's procedure now empties the directories of later nodes.
+
+**Cost.** A server that missed an addition, and hears neither a coordinator with a leader nor a known member of the group, ignores the new node. If the coordinators lose an addition, and no server from before it is left, the
+leader only warns. Two optional fields in heartbeats, and one key in a suspended server's store.
+
+**Tests.** `LaterNodeTest`, `joiners.pml`.

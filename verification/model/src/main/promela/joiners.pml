@@ -1,0 +1,108 @@
+/*
+ * A server that is added, and keeps its disk while the coordinators lose the addition. In a restore of volumes the other
+ * servers lose it too. One of them stands for all. A later `node add` assigns the same id again.
+ */
+
+#include "checks.pml"
+
+bool restoresServers = true;
+
+mtype = {
+  RestoreIsNoRollback, DiscardedLogIsNotFollowed, LossIsDetected, OnlyDiscardedNodeStaysSuspended,
+  SuspendedIdIsAssignedAgain /* reachability goal */
+};
+mtype = {
+  unassigned_node_reports,  /* the detector takes the heartbeat of any node */
+  unknown_node_replicates,  /* a server takes Raft messages from any node */
+  suspension_is_volatile    /* a restart ends a suspension */
+};
+
+/* Topologies: the first, the one that adds the joiner, and the one that assigns its id again. */
+#define FIRST 0
+#define ADDED 1
+#define READDED 2
+
+byte leader = FIRST, member = FIRST, restartCount;
+bool hasJoined, hasLostEntries, isRolledBack, isSuspended, wasSuspended;
+
+#define ACTION(guard, effect) d_step { (guard) -> effect }
+#define isRestored (hasLostEntries && restoresServers)
+
+inline AddNode() {
+  printf("STEP AddNode\n");
+  leader = ADDED;
+  hasJoined = true
+}
+
+inline LoseEntries() {
+  printf("STEP LoseEntries\n");
+  hasLostEntries = true;
+  leader = FIRST;
+  member = (restoresServers -> FIRST : member)
+}
+
+/* Without an earlier suspension, only an empty directory makes this safe. See journal/bug-manual-1.md. */
+inline AssignIdAgain() {
+  printf("STEP AssignIdAgain\n");
+  markGoal(SuspendedIdIsAssignedAgain, true);
+  leader = READDED
+}
+
+inline ApplyTopology() {
+  printf("STEP ApplyTopology\n");
+  member = leader
+}
+
+/* ---- RollbackDetector ---- */
+
+inline ReceiveMemberHeartbeat() {
+  printf("STEP ReceiveMemberHeartbeat\n");
+  isRolledBack = isRolledBack || (member == ADDED && leader != ADDED);
+  check(LossIsDetected, !hasLostEntries || member != ADDED || isRolledBack)
+}
+
+inline ReceiveJoinerHeartbeat() {
+  printf("STEP ReceiveJoinerHeartbeat\n");
+  if
+  :: isSuspended -> isSuspended = leader != ADDED && !isRolledBack
+  :: !isSuspended && leader == FIRST && !isRolledBack && !HAS_RACE(unassigned_node_reports) ->
+     isSuspended = member != ADDED;
+     wasSuspended = wasSuspended || isSuspended
+  :: else -> isRolledBack = isRolledBack || leader != ADDED
+  fi;
+  check(RestoreIsNoRollback, !isRestored || !isRolledBack);
+  check(OnlyDiscardedNodeStaysSuspended, !isSuspended || (hasLostEntries && !isRolledBack))
+}
+
+/* ---- PeerFilter ---- */
+
+inline ReceiveJoinerAppend() {
+  printf("STEP ReceiveJoinerAppend\n");
+  check(DiscardedLogIsNotFollowed, !isRestored)
+}
+
+inline RestartJoiner() {
+  printf("STEP RestartJoiner\n");
+  restartCount++;
+  isSuspended = isSuspended && !HAS_RACE(suspension_is_volatile)
+}
+
+proctype Cluster() {
+  do
+  :: ACTION(!hasJoined, AddNode())
+  :: ACTION(hasJoined && !hasLostEntries, LoseEntries())
+  :: ACTION(wasSuspended && leader == FIRST && !isRolledBack, AssignIdAgain())
+  :: ACTION(member == FIRST, ApplyTopology())
+  :: ACTION(true, ReceiveMemberHeartbeat())
+  :: ACTION(hasJoined, ReceiveJoinerHeartbeat())
+  :: ACTION(hasJoined && !isSuspended && (member != FIRST || HAS_RACE(unknown_node_replicates)), ReceiveJoinerAppend())
+  :: ACTION(hasJoined && restartCount < MAX_RESTARTS, RestartJoiner())
+  od
+}
+
+init {
+  atomic {
+    CONFIGURE;
+    run Cluster()
+  }
+}
