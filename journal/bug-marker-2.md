@@ -28,8 +28,10 @@ A second model saw errors without any stall, where 0.5.0 had none: 1 to 5% of th
 - The leader gave a first attempt 40 ms. Each retry lost its position, and so needed a new proof.
 - The router took the silence of a leader that waited for its confirmation for a failure. That made the outcome `UNKNOWN`.
 
-**Fix.** The checks are 10 ms apart at any round trip, and their intervals overlap. An attempt tells the leader how long its proof may take. It has no timeout while it waits for one, and without a confirmation its failure is definite.
-A stream keeps withheld bytes from its first proof on, so it has a probe after a stall. If it has none, its oldest write fails after 0.9 s, and that reply is the probe for the others.
+**Fix.** An attempt tells the leader how long its proof may take. It has no timeout while it waits for one, and without a confirmation its failure is definite.
+A stream keeps withheld bytes from its first proof on, so it has a probe after a stall, and its proofs by output overlap.
+
+At first, the ten checks overlapped too, and a stream without a probe failed its oldest write after 0.9 s, to have output. No write of the workload below then failed at up to 300 ms. But that [lost writes](bug-proof-2.md), so both were withdrawn.
 
 | Option | Why not |
 |---|---|
@@ -40,20 +42,21 @@ A stream keeps withheld bytes from its first proof on, so it has a probe after a
 | After a stall, accept a second of keeping up | A closed socket on a link below 33 Mbit/s looks the same, so it would trade an error for a lost write. |
 | Withhold bytes from every fast connection | Each reply of an uncontended stream would wait for the next. |
 
-**Evidence.** 900 writes of 20 kB, 150 a second, beside a second writer of their keys. One run each, at a load of 40 on 32 cores. None had an error.
+**Evidence.** 900 writes of 20 kB, 150 a second, beside a second writer of their keys, which had no errors. One run each, on a loaded machine.
 
-| Round trip | 0 | 40 ms | 80 ms | 150 ms | 250 ms | 300 ms |
-|---|---|---|---|---|---|---|
-| Median | 26 ms | 0.25 s | 0.40 s | 0.67 s | 1.08 s | 1.28 s |
-| The second writer's median | 7 ms | 0.14 s | 0.24 s | 0.43 s | 0.71 s | 0.82 s |
+| Round trip | 0 | 10 ms | 20 ms | 40 ms | 80 ms | 150 ms | 300 ms |
+|---|---|---|---|---|---|---|---|
+| Errors | 0 | 0 | 0 | 81 | 0 | 0 | 412 |
+| Median | 33 ms | 95 ms | 0.15 s | 0.27 s | 0.50 s | 0.95 s | 2.0 s |
+| The second writer's median | 8 ms | 7 ms | 35 ms | 0.18 s | 0.32 s | 0.63 s | 15 ms |
 
-The medians of 0.6.0 were 0.53 s at 40 ms and 1.53 s at 80 ms. With a pause of 0.4 s in a contended stream, six rounds had no error. If the contention began with the pause, two of four rounds had one error each.
+The medians of 0.6.0 were 0.53 s at 40 ms and 1.53 s at 80 ms. By reading, a round has no errors from 40 ms only if the router happens to have a reply to withhold before the first conflict.
 
-**Cost.** The other writers of a key wait for the proof, or for up to 220 ms and six round trips if the client has closed or its router has died. At a long round trip, the proof of a fast stream takes three round trips and 100 ms, where it took thirty.
-That still covers a link of 300 Mbit/s, but less of TCP's slow start.
+**Cost.** The other writers of a key wait for the proof, or for up to 220 ms and 36 round trips, at most 1.2 s, if the client has closed or its router has died.
 
-**What remains.** That one write after a stall: until there is output, its client cannot be told from a closed one on a slow link. And by arithmetic, a proof exceeds the leader's limit of 1.2 s from a round trip of about 350 ms.
+**What remains.** Until there is output, a stream cannot be told from a closed socket on a link of that speed. Without a probe, its first conflicting writes therefore fail after a stall, and from a round trip of about 30 ms, where ten intervals exceed the leader's limit.
+At 300 ms, two intervals exceed a write's timeout, so probes do not suffice either.
 
 **Tests.** Those of streams in `CloseDetectorTest`, and `AbandonedWriteTest.writeBesideAConstantWriterOfItsKeyNeedsOneProof` and `writeThatGetsNoProofFailsDefinitely`.
 
-**Expected to fail.** `CloseDetectorTest.streamAfterALagIsProvedBeforeItsFirstWriteExpires`.
+**Expected to fail.** `CloseDetectorTest.streamAfterALagIsProvedBeforeItsFirstWriteExpires` and `CloseDetectorTest.streamAtALongRoundTripIsProvedBeforeItsFirstWriteExpires`.

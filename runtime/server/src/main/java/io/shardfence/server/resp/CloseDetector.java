@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
  *
- * <p>The intervals of the checks overlap, so that a write waits for about one of them at any round trip.
+ * <p>The first and the last infer from the timing of the input that no backlog remains, so they count only disjoint intervals:
+ * a sender in TCP's slow start leaves the socket empty for most of each round trip. The others also count overlapping
+ * intervals once the client streams, so that its writes wait for about one interval.
  *
  * <p>It is the first handler of its pipeline, so that it counts the bytes of incomplete TLS records too.
  */
@@ -45,11 +48,10 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     static final long MIN_INTERVAL_MS = 10;
 
     private static final int INTERVAL_ROUND_TRIPS = 3;
-    /** A faster stream is a proof once this many checks have found the socket empty. */
-    private static final int FAST_STREAM_CHECK_COUNT = 10;
-
-    /** Leaves the other writes of a stream time for a proof by output, within their timeout. */
-    static final long PROBE_TIMEOUT_MS = Keyspace.TIMEOUT_MS / 2;
+    /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
+    private static final int SLOW_STREAM_INTERVAL_COUNT = 2;
+    /** Thirty round trips. Slow start delivers MAX_SEND_BUFFER_BYTES in ten. */
+    private static final int FAST_STREAM_INTERVAL_COUNT = 10;
 
     private final Channel channel;
     private final Function<Channel, TcpState> tcpStateReader;
@@ -58,12 +60,14 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private final Caller caller;
     private final Supplier<Consumer<Caller>> abandonments;
     private final Runnable turnTrigger;
-    private final Runnable oldestWriteCancellation;
     /** The tasks for which no proof has begun, in order of submission. */
     private final List<Runnable> newWaiters = new ArrayList<>();
 
     private final ArrayDeque<PendingProof> pendingProofs = new ArrayDeque<>();
-    private final ArrayDeque<Interval> intervals = new ArrayDeque<>();
+    private final ArrayDeque<Interval> overlappingIntervals = new ArrayDeque<>();
+
+    /** Begins only after its predecessor has ended. */
+    private @Nullable Interval disjointInterval;
 
     private long proofCount;
     private long readBytes;
@@ -74,7 +78,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** Input has gone on while a write waited for a proof, and the socket has not stayed empty since. */
     private boolean isStreaming;
-    /** When a check last found the socket empty, or else when the abandonment began. */
+    /** When a disjoint interval last ended with an empty socket, or else when the abandonment began. */
     private long lastEmptyNs;
     /** A close that the router's own lag may have delayed lies before this offset of the input. */
     private long laggedCloseOffset;
@@ -86,17 +90,14 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** A proof for the tasks that were submitted before it began. */
     private final class PendingProof {
         final long index = proofCount++;
-        final long startNs = getNowNs();
         final Consumer<Caller> abandonment = abandonments.get();
         final List<Runnable> waiters = List.copyOf(newWaiters);
         /** An earlier close lies before this offset of the input. */
         final long closeOffset = getCloseOffset();
 
         final long writeCount = replies.getWriteCount();
-        /** The checks at which the router had kept up. */
-        int keptUpCheckCount;
-
-        boolean hasTimedOut;
+        /** The disjoint intervals at whose end the router had kept up. */
+        int keptUpIntervalCount;
 
         boolean hasOutput() {
             return replies.getWriteCount() > writeCount;
@@ -125,8 +126,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             ReplyQueue replies,
             Caller caller,
             Supplier<Consumer<Caller>> abandonments,
-            Runnable turnTrigger,
-            Runnable oldestWriteCancellation) {
+            Runnable turnTrigger) {
         this.channel = channel;
         this.tcpStateReader = router.tcpStateReader();
         this.monitor = router.monitor();
@@ -134,7 +134,6 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         this.caller = caller;
         this.abandonments = abandonments;
         this.turnTrigger = turnTrigger;
-        this.oldestWriteCancellation = oldestWriteCancellation;
     }
 
     /** Runs within the poll, and so before the router adopts any time for which this poll would be the proof. */
@@ -245,59 +244,85 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** The checks are 10 to 20 ms apart, and one of them ends the interval. */
     private void startInterval(CheckStart start) {
         long intervalMs = getIntervalMs(tcpStateReader.apply(channel));
-        // A proof by output may wait one interval for its probe, and a busy socket is not empty at every check.
-        caller.setProofDelayMs((int) (2 * (intervalMs + FAST_STREAM_CHECK_COUNT * MIN_INTERVAL_MS)));
+        // A proof may begin within an interval, and a busy socket is not empty at the end of each.
+        caller.setProofDelayMs((int) ((FAST_STREAM_INTERVAL_COUNT + 2) * intervalMs + 10 * MIN_INTERVAL_MS));
         long checkCount = intervalMs / MIN_INTERVAL_MS;
         long delayNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / checkCount;
-        intervals.add(new Interval(start, getNowNs() + checkCount * delayNs));
+        Interval interval = new Interval(start, getNowNs() + checkCount * delayNs);
+        if (disjointInterval == null) {
+            disjointInterval = interval;
+        } else if (isStreaming) {
+            overlappingIntervals.add(interval);
+        }
         Runnable awaitPoll = () -> {
             CheckStart lastPollStart = captureState();
-            CheckStart intervalStart = removeEndedIntervals();
-            monitor.runAfterNextPoll(() -> runCheck(intervalStart, lastPollStart));
+            CheckStart disjointStart = removeEndedDisjointInterval();
+            CheckStart overlappingStart = removeEndedOverlappingIntervals();
+            monitor.runAfterNextPoll(() -> runCheck(disjointStart, overlappingStart, lastPollStart));
         };
         var unused = channel.eventLoop().schedule(awaitPoll, delayNs, TimeUnit.NANOSECONDS);
     }
 
+    /** Returns its start, or null if it has not ended. */
+    private @Nullable CheckStart removeEndedDisjointInterval() {
+        Interval interval = disjointInterval;
+        if (interval == null || !hasEnded(interval)) {
+            return null;
+        }
+        disjointInterval = null;
+        return interval.start();
+    }
+
     /** Returns the start of the latest, or null if none has ended. */
-    private @Nullable CheckStart removeEndedIntervals() {
+    private @Nullable CheckStart removeEndedOverlappingIntervals() {
         CheckStart start = null;
-        while (!intervals.isEmpty() && intervals.element().endNs() - getNowNs() <= 0) {
-            start = intervals.remove().start();
+        while (!overlappingIntervals.isEmpty() && hasEnded(overlappingIntervals.element())) {
+            start = overlappingIntervals.remove().start();
         }
         return start;
     }
 
-    private void runCheck(@Nullable CheckStart intervalStart, CheckStart lastPollStart) {
+    private boolean hasEnded(Interval interval) {
+        return interval.endNs() - getNowNs() <= 0;
+    }
+
+    private void runCheck(
+            @Nullable CheckStart disjointStart, @Nullable CheckStart overlappingStart, CheckStart lastPollStart) {
         checkScheduled = false;
         if (caller.isProvisionallyAbandoned() && isClientReachable()) {
-            boolean isSocketEmpty = hasStayedEmpty(lastPollStart);
-            boolean keepsUp = checkLag(isSocketEmpty);
-            if (intervalStart != null) {
-                checkInterval(intervalStart, lastPollStart, keepsUp);
+            recordLag();
+            if (disjointStart != null) {
+                checkDisjointInterval(disjointStart, lastPollStart);
             }
-            if (isSocketEmpty && !keepsUp) {
-                checkProbeTimeout();
+            if (overlappingStart != null) {
+                finishProofs(proof -> isComplete(proof, overlappingStart, lastPollStart));
             }
         }
         startChecks();
     }
 
     /** The last poll has shown how the client's kernel reacted to all that the router had done before {@code start}. */
-    private void checkInterval(CheckStart start, CheckStart lastPollStart, boolean keepsUp) {
+    private void checkDisjointInterval(CheckStart start, CheckStart lastPollStart) {
         if (hasStayedEmpty(start)) {
             withdrawAbandonment();
             return;
         }
+        boolean isSocketEmpty = hasStayedEmpty(lastPollStart);
+        if (isSocketEmpty) {
+            lastEmptyNs = getNowNs();
+        }
+        boolean keepsUp = isSocketEmpty && readBytes > laggedCloseOffset;
         for (PendingProof proof : pendingProofs) {
             if (start.follows(proof) && start.isReading()) {
                 isStreaming = true;
-                proof.keptUpCheckCount += keepsUp ? 1 : 0;
+                proof.keptUpIntervalCount += keepsUp ? 1 : 0;
             }
         }
-        long lastPollBytes = readBytes - lastPollStart.readBytes();
-        while (!pendingProofs.isEmpty()
-                && ((keepsUp && isLiveStream(pendingProofs.element(), start))
-                        || isComplete(pendingProofs.element(), start, lastPollBytes))) {
+        finishProofs(proof -> (keepsUp && isLiveStream(proof, start)) || isComplete(proof, start, lastPollStart));
+    }
+
+    private void finishProofs(Predicate<PendingProof> isProved) {
+        while (!pendingProofs.isEmpty() && isProved.test(pendingProofs.element())) {
             PendingProof proof = pendingProofs.remove();
             abandonProvisionally(proof.abandonment);
             proof.waiters.forEach(Runnable::run);
@@ -305,45 +330,25 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /**
-     * After a lag only output can prove a slow stream in time. Without a probe, all its waiting writes would expire, so the
-     * oldest fails early, and its reply is that output.
-     */
-    private void checkProbeTimeout() {
-        PendingProof proof = pendingProofs.peek();
-        if (proof != null
-                && !proof.hasOutput()
-                && !proof.hasTimedOut
-                && getNowNs() - proof.startNs >= TimeUnit.MILLISECONDS.toNanos(PROBE_TIMEOUT_MS)) {
-            proof.hasTimedOut = true;
-            oldestWriteCancellation.run();
-        }
-    }
-
-    /** Returns whether the socket is empty, and all input has arrived that the router's own lag may have delayed. */
-    private boolean checkLag(boolean isSocketEmpty) {
-        long nowNs = getNowNs();
-        if (monitor.hasLagged() || nowNs - lastEmptyNs >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_LAG_MS)) {
+    /** An interval of MIN_LAG_MS always counts as a lag, so from a round trip of 80 ms a stream alone is no proof. */
+    private void recordLag() {
+        if (monitor.hasLagged() || getNowNs() - lastEmptyNs >= TimeUnit.MILLISECONDS.toNanos(LoopMonitor.MIN_LAG_MS)) {
             laggedCloseOffset = getCloseOffset();
         }
-        if (isSocketEmpty) {
-            lastEmptyNs = nowNs;
-        }
-        return isSocketEmpty && readBytes > laggedCloseOffset;
     }
 
     private boolean isLiveStream(PendingProof proof, CheckStart start) {
-        return start.follows(proof)
-                && start.isReading()
-                && (readBytes - start.readBytes() < MAX_STREAM_BYTES
-                        || proof.keptUpCheckCount >= FAST_STREAM_CHECK_COUNT);
+        boolean isSlow = readBytes - start.readBytes() < MAX_STREAM_BYTES;
+        return start.isReading()
+                && proof.keptUpIntervalCount >= (isSlow ? SLOW_STREAM_INTERVAL_COUNT : FAST_STREAM_INTERVAL_COUNT);
     }
 
-    private boolean isComplete(PendingProof proof, CheckStart start, long lastPollBytes) {
+    private boolean isComplete(PendingProof proof, CheckStart start, CheckStart lastPollStart) {
         // A close with unread output is a reset too.
         boolean hasOutput = start.writeCount() > proof.writeCount
                 || (start.follows(proof) && start.isWriting() && replies.isWriting());
         // A half-closed socket accepts output, so the input goes first while there is more to read.
+        long lastPollBytes = readBytes - lastPollStart.readBytes();
         boolean isReadingBacklog = channel.config().isAutoRead() && lastPollBytes >= MIN_BACKLOG_BYTES;
         return readBytes > proof.closeOffset || (hasOutput && !isReadingBacklog);
     }

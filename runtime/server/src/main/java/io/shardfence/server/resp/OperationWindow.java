@@ -125,12 +125,6 @@ final class OperationWindow {
         runningWrites.values().forEach(Cancellable::cancel);
     }
 
-    void cancelOldestWrite() {
-        runningWrites.entrySet().stream()
-                .min(Comparator.comparingLong(write -> write.getKey().index))
-                .ifPresent(write -> write.getValue().cancel());
-    }
-
     /** Also fails the reads that have not started, because no reply can be sent any more. */
     void close() {
         closed = true;

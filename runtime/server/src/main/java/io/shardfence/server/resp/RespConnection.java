@@ -110,8 +110,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.replies = new ReplyQueue(channel, memory, turnTrigger);
         this.history = new InputHistory(router.monitor());
         this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());
-        this.closeDetector = new CloseDetector(
-                channel, router, replies, caller, this::prepareAbandonment, turnTrigger, window::cancelOldestWrite);
+        this.closeDetector = new CloseDetector(channel, router, replies, caller, this::prepareAbandonment, turnTrigger);
     }
 
     /** Answers the commands that have started, and then closes. */

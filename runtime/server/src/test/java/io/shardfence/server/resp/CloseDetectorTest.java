@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each call of sendBytes is one poll. A write of the contended key becomes pending only once it is confirmed. */
@@ -18,6 +22,8 @@ class CloseDetectorTest {
     private static final String CONTENDED_WRITE = encodeCommand("SET", "contended", "v".repeat(1_000));
     /** Fills a receive window, so that a close may wait behind it. */
     private static final String PIPELINE = CONTENDED_WRITE.repeat(COMMAND_COUNT);
+
+    private static final int INITIAL_WINDOW_BYTES = 14_480;
 
     private static final String OK = "+OK\r\n";
     private static final long PROOF_MS = 3 * CloseDetector.MIN_INTERVAL_MS;
@@ -223,38 +229,91 @@ class CloseDetectorTest {
         assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
     }
 
-    /** No reply leaves here, so there is no probe. */
+    /** The client closed before the first poll, and its kernel sends one flight in each round trip. */
     @ParameterizedTest
-    @CsvSource({"16, 25, 200000", "40, 7, 20000", "80, 7, 20000", "150, 7, 20000", "80, 20, 70000"})
-    void eachWriteOfAStreamWaitsForAboutOneInterval(long roundTripMs, long gapMs, int valueBytes) {
+    @MethodSource("getSlowStartCases")
+    void backlogInSlowStartIsNotConfirmed(long roundTripMs, int firstFlightBytes, double growthFactor) {
         connection.roundTripMs = roundTripMs;
-        long maxWaitMs = 3 * roundTripMs + 250;
+        connection.stallLoop(200);
+        connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(64 << 10)));
 
-        for (int writeCount = 1; writeCount * gapMs < 2 * maxWaitMs; writeCount++) {
-            connection.sendBytes(encodeCommand("SET", "contended", "v".repeat(valueBytes)));
-            connection.runLoop(gapMs);
+        sendFlights(roundTripMs, firstFlightBytes, growthFactor, 4 << 20);
 
-            assertThat((writeCount - keyspace.getPendingCount()) * gapMs).isLessThan(maxWaitMs);
-        }
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** The proof begins with the first interval, in which a window that restarts after idling delivers little. */
+    @Test
+    void backlogInSlowStartIsNotConfirmedAfterReadingResumes() {
+        connection.roundTripMs = 40;
+        MemoryBudget.Account other = connection.budget.openAccount(() -> {}, () -> {});
+        other.addBytes(connection.budget.getLimitBytes() / 4);
+        connection.sendBytes(PIPELINE.repeat(7));
+        connection.runLoop(1);
+        assertThat(connection.channel.config().isAutoRead()).isFalse();
+        connection.runLoop(120);
+        other.addBytes(-connection.budget.getLimitBytes() / 4);
+
+        sendFlights(40, INITIAL_WINDOW_BYTES, 2, 4 << 20);
+
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** The receive window or congestion avoidance limits the flights. */
+    @ParameterizedTest
+    @CsvSource({"10, 150000", "40, 150000", "80, 30000", "150, 30000", "300, 150000"})
+    void backlogWithAConstantWindowIsNotConfirmed(long roundTripMs, int flightBytes) {
+        connection.roundTripMs = roundTripMs;
+        connection.sendBytes(PIPELINE);
+
+        sendFlights(roundTripMs, flightBytes, 1, 4 << 20);
+
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    /** A half-closed socket accepts the probe, so only the time that the proof takes covers it. */
+    @Test
+    void firstProofByOutputTakesTwoIntervals() {
+        connection.roundTripMs = 100;
+        connection.sendBytes(WRITE.repeat(20));
+        connection.runLoop(2);
+        connection.exchangeBytes(CONTENDED_WRITE);
+
+        sendFlights(100, 2 * INITIAL_WINDOW_BYTES, 2, 800_000);
+
+        assertThat(keyspace.getPendingCount()).isZero();
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 80})
-    void streamAfterALagLosesOnlyItsFirstWrite(long roundTripMs) {
+    @CsvSource({"16, 25, 200000", "40, 7, 20000", "80, 7, 20000", "150, 7, 20000", "80, 20, 70000"})
+    void eachWriteOfAStreamWithProbesWaitsForAboutTwoIntervals(long roundTripMs, long gapMs, int valueBytes) {
         connection.roundTripMs = roundTripMs;
-        keyspace.failsCancelledWrites = true;
-        connection.stallLoop(LoopMonitor.MIN_LAG_MS);
+        long maxWaitMs = 6 * roundTripMs + 100;
+        String write = encodeCommand("SET", "contended", "v".repeat(valueBytes));
+        StringBuilder output = new StringBuilder(connection.exchangeBytes("PING\n" + write));
 
-        // 1.5 s, which is less than the timeout of a write.
-        String output = streamWritesAndReadReplies(300);
+        for (int writeCount = 1; writeCount * gapMs < 3 * maxWaitMs; writeCount++) {
+            connection.runLoop(gapMs);
+            output.append(connection.exchangeBytes(write));
 
-        assertThat(output).startsWith("-UNAVAILABLE").contains(OK.repeat(150));
-        assertThat(keyspace.cancelledCount).isOne();
+            // The replies whose last bytes are withheld count as late.
+            assertThat((writeCount - output.length() / OK.length()) * gapMs).isLessThan(maxWaitMs);
+        }
+    }
+
+    @Test
+    void streamAtALongRoundTripIsProvedBeforeItsFirstWriteExpires() {
+        connection.roundTripMs = 80;
+
+        // 1.8 s, the timeout of a write.
+        streamWrites(360);
+
+        KnownBugs.expectFailure(
+                "marker-2", () -> assertThat(keyspace.getPendingCount()).isPositive());
     }
 
     @Test
     void streamThatNeededAProofBeforeALagLosesNoWrite() {
-        keyspace.failsCancelledWrites = true;
         String output = streamWritesAndReadReplies(20);
         keyspace.contendedKeys.clear();
         output += streamWritesAndReadReplies(20);
@@ -324,6 +383,29 @@ class CloseDetectorTest {
         connection.runLoop(PROOF_MS);
 
         assertThat(output + connection.readReplies()).isEqualTo(OK.repeat(writeCount));
+    }
+
+    /** The first flight is Linux's initial window, which also follows idling, or one that has grown before the close. */
+    static Stream<Arguments> getSlowStartCases() {
+        return LongStream.of(5, 20, 40, 70, 100, 300)
+                .boxed()
+                .flatMap(roundTripMs -> Stream.of(
+                        Arguments.of(roundTripMs, INITIAL_WINDOW_BYTES, 2),
+                        Arguments.of(roundTripMs, INITIAL_WINDOW_BYTES, 1.5),
+                        Arguments.of(roundTripMs, 8 * INITIAL_WINDOW_BYTES, 2)));
+    }
+
+    /** Returns when the last flight has arrived, which would carry the close. */
+    private void sendFlights(long roundTripMs, int firstFlightBytes, double growthFactor, int totalBytes) {
+        String write = encodeCommand("SET", "contended", "v".repeat(20_000));
+        String input = write.repeat(totalBytes / write.length());
+        int flightBytes = firstFlightBytes;
+        for (int offset = 0; offset < input.length(); flightBytes = (int) (flightBytes * growthFactor)) {
+            connection.runLoop(roundTripMs);
+            int endOffset = Math.min(input.length(), offset + flightBytes);
+            connection.sendBytes(input.substring(offset, endOffset));
+            offset = endOffset;
+        }
     }
 
     /** Sends 4 MB/s. */

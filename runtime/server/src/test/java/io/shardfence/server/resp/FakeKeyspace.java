@@ -34,9 +34,6 @@ final class FakeKeyspace implements Keyspace {
     final Set<String> contendedKeys = new HashSet<>();
 
     boolean failsScans;
-    /** A cancelled write of a contended key fails, without a proof. */
-    boolean failsCancelledWrites;
-
     int cancelledCount;
     int abandonmentCount;
     int scannedCount;
@@ -47,7 +44,6 @@ final class FakeKeyspace implements Keyspace {
     long firstAbandonmentTime = -1;
 
     private final List<Runnable> pending = new ArrayList<>();
-    private final Set<Runnable> unconfirmed = new HashSet<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
     private final Random random;
     private long lastSequence;
@@ -69,22 +65,12 @@ final class FakeKeyspace implements Keyspace {
             DataResult result = applyOperation(kind, key, value, sequence);
             callback.accept(result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
         };
-        if (!contendedKeys.contains(key.toStringUtf8())) {
+        if (contendedKeys.contains(key.toStringUtf8())) {
+            caller.runAfterProof(() -> pending.add(operation));
+        } else {
             pending.add(operation);
-            return () -> cancelledCount++;
         }
-        unconfirmed.add(operation);
-        caller.runAfterProof(() -> {
-            if (unconfirmed.remove(operation)) {
-                pending.add(operation);
-            }
-        });
-        return () -> {
-            cancelledCount++;
-            if (failsCancelledWrites && unconfirmed.remove(operation)) {
-                pending.add(() -> callback.accept(DataResult.createFailure(Status.UNAVAILABLE, "cancelled")));
-            }
-        };
+        return () -> cancelledCount++;
     }
 
     @Override
