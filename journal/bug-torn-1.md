@@ -41,4 +41,4 @@ If RocksDB opens an older state instead, the log replays the rest, or the node r
 `SegmentedLogStoreTest.syncedEntrySurvivesTheLossOfThePageInWhichTheNextCommitBegins`; `StoreReplacementTest.unreadablePageOfAnInterruptedCommitLosesNoRow`; `ReplacedStoresTest.zeroedRecordsInsideTheManifestAreCorruption`.
 
 **Changed tests.** Four tests flipped a bit in a log of less than one page, which is now repaired, so they first remove the copy. `truncationBeyondALaggingSyncMarkerIsReportedAsCorruption` and the earlier form of this bug's test
-set the marker back behind an acknowledged commit, which no crash does now. The former is deleted. The two tests of the rewrite at a start now empty the marker, and count whole pages.
+set the marker back behind an acknowledged commit, which no crash does now. The former is deleted. The two tests of the rewrite at a start now empty the marker, and count from the start of the page.

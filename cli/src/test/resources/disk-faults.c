@@ -2,7 +2,8 @@
  * An LD_PRELOAD library that makes system calls fail as a bad disk or a limited file system does.
  *
  * A file $DISK_FAULTS/bad-block-INODE holds an offset. Reads and writes that cover that byte of the inode return EIO,
- * until a truncation frees it or, with repair-on-write, a write covers its whole page. While
+ * until a truncation frees it. With repair-on-write, a write of its whole page ends that too, and until then every
+ * buffered read or partial write of the file fails, as if one folio held all of it. While
  * $DISK_FAULTS/hang-reads exists, reads of table files block. While
  * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL. With slow-syncs, fdatasync takes 500 ms, and with
  * hang-large-syncs it blocks for a file above 512 KiB. With fail-ingestion-sync, the syncs of manifests return EIO from
@@ -46,10 +47,11 @@ static ssize_t transfer_bytes(long call, int descriptor, const void *buffer, siz
     char path[PATH_MAX];
     off_t bad_offset = find_bad_offset(descriptor, path);
     off_t page_offset = bad_offset / 4096 * 4096;
-    if (bad_offset >= 0 && call == SYS_pwrite64 && has_fault("repair-on-write") && offset <= page_offset
-            && offset + (off_t) count >= page_offset + 4096) {
+    bool is_torn = bad_offset >= 0 && has_fault("repair-on-write");
+    if (is_torn && call == SYS_pwrite64 && offset <= page_offset && offset + (off_t) count >= page_offset + 4096) {
         unlink(path);
-    } else if (bad_offset >= offset && bad_offset < offset + (off_t) count) {
+    } else if ((is_torn && !(fcntl(descriptor, F_GETFL) & O_DIRECT))
+            || (bad_offset >= offset && bad_offset < offset + (off_t) count)) {
         errno = EIO;
         return -1;
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,7 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damages the files that all replicas of a node share. */
 class StoreReplacementTest {
     private static final int ROW_COUNT = 200;
-    private static final int PAGE_BYTES = 4096;
     private static final int TRUNCATED_SEGMENT_BYTES = 10_000;
 
     @RegisterExtension
@@ -54,10 +52,6 @@ class StoreReplacementTest {
         Path segment = cluster.findLargestFile("server-2", "log", ".log");
         byte[] marker = Files.readAllBytes(cluster.findLargestFile("server-2", "log", ".synced"));
         int syncedOffset = ByteBuffer.wrap(marker).getInt(Integer.BYTES);
-        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
-            // The commit has extended the file.
-            file.setLength(file.length() + PAGE_BYTES);
-        }
         FaultyDisk disk = new FaultyDisk(cluster);
         disk.addBadBlock(segment, syncedOffset);
         disk.repairBlocksOnWrite();

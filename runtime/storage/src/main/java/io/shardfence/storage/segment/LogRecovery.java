@@ -1,5 +1,6 @@
 package io.shardfence.storage.segment;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.UnreadableBlockException;
 import java.io.IOException;
@@ -52,7 +53,9 @@ final class LogRecovery {
         try (SyncMarker marker = new SyncMarker(directory)) {
             LogRecovery recovery = new LogRecovery(marker, false);
             int segmentCount = recovery.replaySegments(directory);
-            recovery.checkTailWasReadable();
+            if (recovery.tailReadFailure != null) {
+                throw recovery.tailReadFailure;
+            }
             return segmentCount;
         }
     }
@@ -119,17 +122,14 @@ final class LogRecovery {
             }
             tailReadFailure = e;
             int endOffset = marker.getSyncedOffset(segment);
-            bytes = ByteBuffer.allocate(endOffset);
-            segment.readRange(0, bytes.slice(0, SyncMarker.getPageOffset(endOffset)));
+            // A buffered read also fails for the intact pages that share a folio with an unreadable one.
+            ByteBuffer intactPages = allocatePages(SyncMarker.getPageOffset(endOffset));
+            bytes = ByteBuffer.allocate(endOffset)
+                    .put(segment.readRange(0, intactPages, ExtendedOpenOption.DIRECT))
+                    .clear();
         }
         marker.restorePage(segment, bytes);
         return bytes;
-    }
-
-    private void checkTailWasReadable() throws UnreadableBlockException {
-        if (tailReadFailure != null) {
-            throw tailReadFailure;
-        }
     }
 
     /** Returns whether a later batch states that the bytes at {@code invalidOffset} had been synced. */
@@ -163,21 +163,39 @@ final class LogRecovery {
         int markedOffset = marker.getSyncedOffset(segment);
         int startOffset = marker.hasPageCopy() ? markedOffset : Math.max(markedOffset, syncedOffset);
         recordSync(segment, startOffset);
+        if (tailReadFailure != null) {
+            replaceUnreadablePages(segment, tailReadFailure);
+        }
         try (FileChannel channel = FileChannel.open(segment.path, StandardOpenOption.WRITE)) {
-            // The kernel reads a page of which only a part is written.
-            int pageEndOffset = SyncMarker.getPageOffset(segment.byteCount + SyncMarker.PAGE_BYTES - 1);
-            int endOffset = (int) Math.min(pageEndOffset, channel.size());
             for (int offset = SyncMarker.getPageOffset(startOffset); offset < segment.byteCount; ) {
-                ByteBuffer bytes = ByteBuffer.allocate(Math.min(Segment.MAX_TRANSFER_BYTES, endOffset - offset));
-                bytes.put(0, buffer, offset, Math.min(bytes.limit(), segment.byteCount - offset));
-                offset += channel.write(bytes, offset);
+                offset += channel.write(
+                        buffer.slice(offset, Math.min(Segment.MAX_TRANSFER_BYTES, segment.byteCount - offset)), offset);
             }
             channel.truncate(segment.byteCount).force(true);
-        } catch (IOException e) {
-            checkTailWasReadable();
-            throw e;
         }
         recordSync(segment, segment.byteCount);
+    }
+
+    /** Overwrites the copied page and cuts off the later ones, in whole pages, because the kernel reads a page that changes only in part. */
+    private void replaceUnreadablePages(Segment segment, UnreadableBlockException readFailure) throws IOException {
+        int pageOffset = SyncMarker.getPageOffset(segment.byteCount);
+        ByteBuffer page =
+                allocatePages(SyncMarker.PAGE_BYTES).put(0, buffer, pageOffset, segment.byteCount - pageOffset);
+        try (FileChannel channel =
+                FileChannel.open(segment.path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
+            channel.write(page, pageOffset);
+            channel.truncate((long) pageOffset + SyncMarker.PAGE_BYTES);
+        } catch (IOException e) {
+            readFailure.addSuppressed(e);
+            throw readFailure;
+        }
+    }
+
+    /** Returns a buffer for direct I/O. {@code byteCount} is a multiple of the page size. */
+    private static ByteBuffer allocatePages(int byteCount) {
+        return ByteBuffer.allocateDirect(byteCount + 2 * SyncMarker.PAGE_BYTES)
+                .alignedSlice(SyncMarker.PAGE_BYTES)
+                .limit(byteCount);
     }
 
     /** A full disk must not prevent the start that frees it. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
@@ -98,8 +99,8 @@ final class Segment {
     }
 
     /** Fills {@code buffer} from {@code offset} on, or as far as the file reaches. */
-    ByteBuffer readRange(int offset, ByteBuffer buffer) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+    ByteBuffer readRange(int offset, ByteBuffer buffer, OpenOption... options) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, options)) {
             return readBytes(channel, offset, buffer);
         }
     }

@@ -97,7 +97,7 @@ class SyncOrderTest {
         emptyMarker(logDirectory);
 
         assertThat(countBytesRewrittenByRecovery(logDirectory, CALLS_WITHOUT_PAGE_COPY))
-                .isEqualTo(2 * SyncMarker.PAGE_BYTES);
+                .isEqualTo(segment.byteCount);
     }
 
     /** A power failure during the recovery can destroy each page that it writes. */
