@@ -14,12 +14,14 @@ import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ public final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "identity.properties";
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final String LOCK_FILE = "lock";
     static final String LOG_DIRECTORY = "log";
     static final String STATE_DIRECTORY = "state";
 
@@ -54,11 +57,12 @@ public final class DataDirectory implements AutoCloseable {
         try {
             DurableFiles.createDirectories(path);
             FileChannel lockChannel =
-                    FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             try {
                 acquireLock(path, lockChannel);
                 DataDirectory directory = new DataDirectory(path, lockChannel, file, node);
                 directory.loadIdentity();
+                syncFiles(path);
                 directory.hasReplacedStores = directory.getReplacedStores().completeRequests();
                 return directory;
             } catch (RuntimeException | IOException e) {
@@ -155,6 +159,27 @@ public final class DataDirectory implements AutoCloseable {
             }
         } catch (OverlappingFileLockException e) {
             throw new StorageException("data directory " + path + " is already open in this process");
+        }
+    }
+
+    /** The files may be an operator's copy that is only in the page cache, and later acknowledgements depend on them. */
+    private static void syncFiles(Path path) throws IOException {
+        for (Path directory : List.of(path.resolve(LOG_DIRECTORY), path.resolve(STATE_DIRECTORY), path)) {
+            // The stores report what is missing or unreadable.
+            if (!Files.isDirectory(directory) || !Files.isReadable(directory)) {
+                continue;
+            }
+            try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+                for (Path entry : entries) {
+                    // Closing any descriptor of the lock file would release the lock.
+                    if (Files.isRegularFile(entry) && Files.isReadable(entry) && !entry.endsWith(LOCK_FILE)) {
+                        try (FileChannel channel = FileChannel.open(entry)) {
+                            channel.force(true);
+                        }
+                    }
+                }
+            }
+            DurableFiles.syncDirectory(directory);
         }
     }
 

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,27 @@ class DataDirectoryTest {
     void onlyTheOwnerCanReadANewDirectory() throws IOException {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file.getDataDirectory(node))))
                 .isEqualTo("rwx------");
+    }
+
+    @Test
+    void openingSyncsEveryFileThatAnOperatorMayHaveCopied(@TempDir Path scratchDirectory) throws IOException {
+        Path path = file.getDataDirectory(node);
+        Path table =
+                Files.createFile(Files.createDirectory(path.resolve("state")).resolve("000007.sst"));
+        Path segment = Files.createFile(path.resolve("log").resolve("copied.log"));
+        Path recordingPath = scratchDirectory.resolve("calls.jfr");
+
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            DataDirectory.open(file, node).close();
+            recording.dump(recordingPath);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingPath))
+                .extracting(event -> Path.of(event.getString("path")))
+                .contains(identityPath, table, table.getParent(), segment, segment.getParent(), path)
+                .doesNotContain(path.resolve("lock"));
     }
 
     @Test
