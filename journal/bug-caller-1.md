@@ -8,3 +8,4 @@
 - **Cost.** Such a start takes one more round trip to the coordinators. One that is followed by a half-close, as from `nc -N`, or by a pipelined request is `retryable` unless it names its stops.
 - **What remains.** As in [wire-1](../README.md#known-issues), no node can tell that a client has given up if the network delivers its request without the close, or if it keeps the connection open. Scripts should give `stop_id`.
 - **Test.** `HttpApiTest.startThatWasAbandonedAtAPausedNodeReleasesNoLaterStop`.
+- **Expected to fail.** `HttpApiTest.startThatWasAbandonedWithoutACloseReleasesNoLaterStop`. Requiring one of the two fields is the only complete fix.

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.httpapi.HttpApi;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -53,32 +55,48 @@ class HttpApiTest {
         assertThat(conflict.at("/outcome/status").asText()).isEqualTo("id_conflict");
     }
 
-    /** The half-close is what the node sees of a close, and lets the test wait for the response. */
     @Test
     void startThatWasAbandonedAtAPausedNodeReleasesNoLaterStop() throws IOException, InterruptedException {
-        NodeEntry server = CLUSTER.getFirstServer();
-        String body = "{\"id\":\"abandoned\"}";
-        String response;
-        try (Socket socket = new Socket(server.host(), server.httpPort())) {
-            socket.setSoTimeout(30_000);
-            CLUSTER.signalNode(server.name(), "STOP");
-            try {
-                socket.getOutputStream()
-                        .write(
-                                ("POST /v1/start HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: "
-                                                + body.length() + "\r\n\r\n" + body)
-                                        .getBytes(ISO_8859_1));
-                socket.shutdownOutput();
-                CLUSTER.sendPost(NODE, "/v1/stop", "{\"id\":\"later\"}").expectJson(200);
-            } finally {
-                CLUSTER.signalNode(server.name(), "CONT");
-            }
-            response = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
-        }
+        String response = delayStartUntilAfterStop("later", true);
 
         CLUSTER.sendPost(NODE, "/v1/start", "{\"id\":\"unbroken\",\"stop_id\":\"later\"}")
                 .expectJson(200);
         assertThat(response).startsWith("HTTP/1.1 503").contains("observed_holds");
+    }
+
+    @Test
+    void startThatWasAbandonedWithoutACloseReleasesNoLaterStop() throws IOException, InterruptedException {
+        delayStartUntilAfterStop("next", false);
+
+        OutcomeStatus release = CLUSTER.getAdmin()
+                .releaseStop("release-next", "next")
+                .getOutcome()
+                .getStatus();
+        KnownBugs.expectFailure("caller-1", () -> assertThat(release).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK));
+    }
+
+    /** A half-close is what the node sees of a close, and lets the test wait for the response. */
+    private static String delayStartUntilAfterStop(String stopId, boolean closesOutput)
+            throws IOException, InterruptedException {
+        NodeEntry server = CLUSTER.getFirstServer();
+        String body = "{\"id\":\"before-" + stopId + "\"}";
+        String request = "POST /v1/start HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body;
+        try (Socket socket = new Socket(server.host(), server.httpPort())) {
+            socket.setSoTimeout(30_000);
+            CLUSTER.pauseNode(server.name());
+            try {
+                socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+                if (closesOutput) {
+                    socket.shutdownOutput();
+                }
+                CLUSTER.sendPost(NODE, "/v1/stop", "{\"id\":\"" + stopId + "\"}")
+                        .expectJson(200);
+            } finally {
+                CLUSTER.signalNode(server.name(), "CONT");
+            }
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.OperationKind;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Makes the writes of one key take effect in the order of the calls. It is confined to the event loop. */
@@ -22,10 +23,20 @@ final class OrderedWrites {
     /** Keeps unconditional SETs in order by itself, and never calls back within the call. */
     interface Sender {
         void execute(
-                OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback);
+                OperationKind kind,
+                ByteString key,
+                ByteString value,
+                long timeoutMs,
+                BooleanSupplier isCancelled,
+                Consumer<DataResult> callback);
     }
 
-    private record Write(OperationKind kind, ByteString value, long deadlineMs, Consumer<DataResult> callback) {
+    private record Write(
+            OperationKind kind,
+            ByteString value,
+            long deadlineMs,
+            BooleanSupplier isCancelled,
+            Consumer<DataResult> callback) {
         boolean isSet() {
             return kind == OperationKind.OPERATION_KIND_SET;
         }
@@ -47,13 +58,19 @@ final class OrderedWrites {
     }
 
     /** {@code timeoutMs} includes the wait for earlier writes, whose deadlines must not be later. */
-    void addWrite(OperationKind kind, ByteString key, ByteString value, long timeoutMs, Consumer<DataResult> callback) {
+    void addWrite(
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            long timeoutMs,
+            BooleanSupplier isCancelled,
+            Consumer<DataResult> callback) {
         if (waitingBytes > MAX_WAITING_BYTES && queues.containsKey(key)) {
             String reason = "over " + MAX_WAITING_BYTES + " bytes of writes wait for earlier writes of their keys";
             callback.accept(new DataResult(DataResult.Status.OVERLOADED, ByteString.EMPTY, reason));
             return;
         }
-        Write write = new Write(kind, value, scheduler.getNowMs() + timeoutMs, callback);
+        Write write = new Write(kind, value, scheduler.getNowMs() + timeoutMs, isCancelled, callback);
         KeyQueue queue = queues.computeIfAbsent(key, unused -> new KeyQueue());
         queue.waiting.add(write);
         waitingBytes += write.getByteCount();
@@ -74,7 +91,7 @@ final class OrderedWrites {
             }
             queue.runningCount++;
             queue.runningSets = write.isSet();
-            sender.execute(write.kind(), key, write.value(), timeoutMs, result -> {
+            sender.execute(write.kind(), key, write.value(), timeoutMs, write.isCancelled(), result -> {
                 queue.runningCount--;
                 write.callback().accept(result);
                 startWrites(key, queue);

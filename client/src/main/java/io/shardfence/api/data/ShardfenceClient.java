@@ -34,7 +34,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Reads and writes rows, sending each operation straight to the leader of its shard. Share one instance between all
@@ -42,7 +45,8 @@ import java.util.function.Consumer;
  *
  * <p>Operations on one key are linearizable, and are retried through moves and failovers without ever applying a write
  * twice. The writes of one key take effect in the order of the calls, except through {@link #execute}. A failure completes the future
- * with a {@link ShardfenceException}.
+ * with a {@link ShardfenceException}. Cancelling or completing a write's own future, as {@code orTimeout} does, abandons the
+ * write: it may still take effect, but not after a later write of its key.
  *
  * <p>Futures complete on the client's only I/O thread, so a dependent stage that blocks must use an {@code Async}
  * method.
@@ -67,7 +71,7 @@ public final class ShardfenceClient implements AutoCloseable {
         runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests("the client failed: " + cause));
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
-        writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::execute);
+        writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::executeUnlessCancelled);
         runtime.execute(() -> client.setUnchangedRefreshListener(this::reloadContactNodes));
         runtime.addEndpoint(client);
     }
@@ -112,8 +116,11 @@ public final class ShardfenceClient implements AutoCloseable {
 
     /** Completes once the write is on disk at a quorum of its shard. */
     public CompletableFuture<Void> set(byte[] key, byte[] value) {
-        return writeInOrder(OperationKind.OPERATION_KIND_SET, ByteString.copyFrom(key), ByteString.copyFrom(value))
-                .thenAccept(ShardfenceClient::requireDefinite);
+        return writeInOrder(
+                OperationKind.OPERATION_KIND_SET,
+                ByteString.copyFrom(key),
+                ByteString.copyFrom(value),
+                pending -> pending.thenAccept(ShardfenceClient::requireDefinite));
     }
 
     /** Completes with whether the row was written. */
@@ -156,7 +163,10 @@ public final class ShardfenceClient implements AutoCloseable {
                     DataResult.createFailure(Status.INVALID, "only a restore may send " + kind));
         }
         return submitOperation(
-                key.size() + value.size(), callback -> client.execute(kind, key, value, timeoutMs, callback));
+                key.size() + value.size(),
+                Function.identity(),
+                (isCancelled, callback) ->
+                        client.executeUnlessCancelled(kind, key, value, timeoutMs, isCancelled, callback));
     }
 
     /** Reads the chunk indexes that {@code shard} itself says it owns, ascending and merged. */
@@ -271,20 +281,35 @@ public final class ShardfenceClient implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {
-        return writeInOrder(kind, ByteString.copyFrom(key), value).thenApply(ShardfenceClient::requireDefinite);
+        return writeInOrder(
+                kind, ByteString.copyFrom(key), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
     }
 
-    private CompletableFuture<DataResult> writeInOrder(OperationKind kind, ByteString key, ByteString value) {
+    private <T> CompletableFuture<T> writeInOrder(
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder) {
         return submitOperation(
-                key.size() + value.size(), callback -> writes.addWrite(kind, key, value, timeoutMs, callback));
+                key.size() + value.size(),
+                decoder,
+                (isCancelled, callback) -> writes.addWrite(kind, key, value, timeoutMs, isCancelled, callback));
     }
 
-    private CompletableFuture<DataResult> submitOperation(int byteCount, Consumer<Consumer<DataResult>> starter) {
-        return tracker.submitRequest(
-                runtime,
-                byteCount,
-                failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()),
-                starter);
+    /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */
+    private <T> CompletableFuture<T> submitOperation(
+            int byteCount,
+            Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder,
+            BiConsumer<BooleanSupplier, Consumer<DataResult>> starter) {
+        CompletableFuture<DataResult> result = new CompletableFuture<>();
+        CompletableFuture<T> decoded = decoder.apply(result);
+        var unused = tracker.<DataResult>submitRequest(
+                        runtime,
+                        byteCount,
+                        failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()),
+                        callback -> starter.accept(decoded::isDone, callback))
+                .thenAccept(result::complete);
+        return decoded;
     }
 
     /** Returns whether the row matched, and throws for a failure. */

@@ -12,8 +12,11 @@ import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.StepDownRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -95,6 +98,20 @@ class AdminClientTest {
         startCoordinator(2, request -> OK);
 
         assertThat(admin.stop("a").getSafeToSnapshot()).isTrue();
+    }
+
+    @Test
+    void stepDownWithARefusedTokenIsTriedAtTheOtherCoordinators() throws IOException {
+        startCoordinator(0, request -> DENIED);
+        startCoordinator(1, request -> DENIED);
+        startCoordinator(2, request -> DENIED);
+
+        AdminReply reply = admin.sendRequest(AdminRequest.newBuilder()
+                .setStepDown(StepDownRequest.getDefaultInstance())
+                .build());
+
+        assertThat(reply.getError().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_REJECTED);
+        assertThat(requests).hasSize(3);
     }
 
     @Test

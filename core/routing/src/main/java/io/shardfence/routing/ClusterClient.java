@@ -26,6 +26,7 @@ import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -111,7 +112,18 @@ public final class ClusterClient implements Endpoint {
             ByteString value,
             long timeoutMs,
             Consumer<DataResult> callback) {
-        return operations.execute(caller, kind, key, value, 0, timeoutMs, callback);
+        return operations.execute(caller, kind, key, value, 0, timeoutMs, PendingOperation.NEVER_CANCELLED, callback);
+    }
+
+    /** As {@link #execute}, but the operation is cancelled from the moment at which {@code isCancelled} returns true. */
+    public void executeUnlessCancelled(
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            long timeoutMs,
+            BooleanSupplier isCancelled,
+            Consumer<DataResult> callback) {
+        var unused = operations.execute(defaultCaller, kind, key, value, 0, timeoutMs, isCancelled, callback);
     }
 
     /**
@@ -155,6 +167,7 @@ public final class ClusterClient implements Endpoint {
                 ByteString.EMPTY,
                 limitBytes,
                 timeoutMs,
+                PendingOperation.NEVER_CANCELLED,
                 callback);
     }
 

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,7 @@ final class DataOperations {
             ByteString value,
             int maxValueBytes,
             long timeoutMs,
+            BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
         DataResult refusal = checkAdmission(key, value);
         if (refusal != null) {
@@ -108,6 +110,7 @@ final class DataOperations {
         long nowMs = env.scheduler().getNowMs();
         PendingOperation operation = new PendingOperation(caller, kind, key, value, nowMs, timeoutMs, callback);
         operation.maxValueBytes = maxValueBytes;
+        operation.isCancelledByCaller = isCancelled;
         int node = leaders.getLeader(routes.getOwner(operation.position));
         if (windows.offerOperation(node, operation, chains.addOperation(operation))) {
             SetChains.onAccepted(operation);
@@ -551,7 +554,7 @@ final class DataOperations {
         }
         for (PendingOperation operation : dueOperations) {
             if (!operation.isAwaited(nowMs)) {
-                String suffix = operation.cancelled ? " (cancelled)" : " (timed out)";
+                String suffix = operation.isCancelled() ? " (cancelled)" : " (timed out)";
                 String cause = operation.pendingProofCount > 0 ? UNPROVED_CAUSE : operation.failureCause;
                 failOperation(operation, Status.UNAVAILABLE, cause + suffix);
             } else if (!operation.isInFlight()) {

@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.OperationKind;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read or write that has no final result yet. */
 final class PendingOperation {
+    static final BooleanSupplier NEVER_CANCELLED = () -> false;
+
     final Caller caller;
     final OperationKind kind;
     final ByteString key;
@@ -22,6 +25,8 @@ final class PendingOperation {
     int maxValueBytes;
 
     boolean cancelled;
+    /** Read before each attempt and confirmation, so that another thread can cancel without a task on the event loop. */
+    BooleanSupplier isCancelledByCaller = NEVER_CANCELLED;
 
     /** An upper bound on the lower sequences with which other callers wrote the key. */
     long conflictSequence;
@@ -87,7 +92,11 @@ final class PendingOperation {
 
     /** Returns whether the caller still waits, so that an attempt may be sent or confirmed. */
     boolean isAwaited(long nowMs) {
-        return !cancelled && nowMs < deadlineMs;
+        return !isCancelled() && nowMs < deadlineMs;
+    }
+
+    boolean isCancelled() {
+        return cancelled || isCancelledByCaller.getAsBoolean();
     }
 
     /** Returns whether the caller's abandonment is final. */

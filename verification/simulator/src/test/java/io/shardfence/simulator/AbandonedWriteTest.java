@@ -20,6 +20,7 @@ import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,20 @@ class AbandonedWriteTest {
         var operation = router.client().execute(OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, results::add);
         simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
         operation.cancel();
+
+        expectNextWriteToSurvive(otherRouter);
+        assertThat(delayedDeliveries).hasSize(1);
+        assertThat(results).extracting(DataResult::status).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void writeThatAnotherThreadCancelsIsNeitherRetriedNorConfirmed() {
+        List<DataResult> results = new ArrayList<>();
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        router.client()
+                .executeUnlessCancelled(OPERATION_KIND_DELETE, KEY, VALUE, TIMEOUT_MS, isCancelled::get, results::add);
+        simulation.waitUntil("the DELETE was sent", () -> !delayedDeliveries.isEmpty());
+        isCancelled.set(true);
 
         expectNextWriteToSurvive(otherRouter);
         assertThat(delayedDeliveries).hasSize(1);

@@ -3,12 +3,14 @@ package io.shardfence.coordinator.request;
 import io.shardfence.coordinator.leader.DailySchedule;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ReshardCommand;
+import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.UpdateJobCommand;
@@ -74,6 +76,8 @@ final class CommandValidator {
             case RECORD_BACKUP -> {
                 checkName("backup", command.getRecordBackup().getBackup());
                 problems.checkCondition(command.getRecordBackup().getEventValue() > 0, "event is required");
+                problems.checkCondition(
+                        command.getRecordBackup().getEvent() != BackupEvent.UNRECOGNIZED, "event is unknown");
                 problems.checkRange("time_us", command.getRecordBackup().getTimeUs(), 0, Long.MAX_VALUE);
             }
             case MAINTENANCE -> {
@@ -86,6 +90,8 @@ final class CommandValidator {
             case BEGIN_RESTORE -> {
                 checkName("backup", command.getBeginRestore().getBackup());
                 checkText("source", command.getBeginRestore().getSource());
+                problems.checkCondition(
+                        command.getBeginRestore().getStage() != RestoreStage.UNRECOGNIZED, "stage is unknown");
             }
             case BEGIN_BACKUP_OPERATION ->
                 checkText("id", command.getBeginBackupOperation().getId());

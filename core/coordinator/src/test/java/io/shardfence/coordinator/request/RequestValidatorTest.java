@@ -6,6 +6,7 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
@@ -14,6 +15,7 @@ import io.shardfence.protocol.wire.MapQuery;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.PageQuery;
+import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RoutePageQuery;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
@@ -38,6 +40,22 @@ class RequestValidatorTest {
                 Map.entry(
                         "no kind",
                         createRequest(Command.newBuilder().setId("id").build())),
+                Map.entry(
+                        "stage is unknown",
+                        createRequest(Command.newBuilder()
+                                .setId("id")
+                                .setBeginRestore(BeginRestoreCommand.newBuilder()
+                                        .setBackup("b")
+                                        .setStageValue(77))
+                                .build())),
+                Map.entry(
+                        "event is unknown",
+                        createRequest(Command.newBuilder()
+                                .setId("id")
+                                .setRecordBackup(RecordBackupCommand.newBuilder()
+                                        .setBackup("b")
+                                        .setEventValue(77))
+                                .build())),
                 Map.entry("id must not be empty", createRequest(Commands.createStop(""))),
                 Map.entry("length of id", createRequest(Commands.createStop("x".repeat(129)))),
                 Map.entry("hold must not contain control", createRequest(Commands.createStop("id", "a\nb"))),
