@@ -11,6 +11,7 @@ Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a
 |---|---|---|
 | Coordinator leader | A node whose id it has never assigned is no evidence of a rollback, and gets no token. | If the coordinators alone have lost the addition, a member's heartbeat shows it. |
 | Coordinator leader | After a read confirmation it suspends such a server, if a majority of its own servers have no lost placement. The server saves that. | The suspension ends when the log has that server's placement, or a rollback. |
+| Coordinator | It treats a server whose id was assigned again in the same way. The topology records the leadership that added each node, and the heartbeat repeats that join id. | The join ids are equal. |
 | Server | It takes no message for a replica from an id above its topology's, unless one of its replicas names that node. | A coordinator or any known member of the group tells it. |
 | Coordinator | Likewise, but only until it has had no known leader for 5 s. | The same, or it waits 5 s. |
 
@@ -27,9 +28,13 @@ Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a
 - **Later coordinators that start first** (manual-2). Let c4 and c5 have replaced c1 and c2. The restored c3 hears them, and not c1 and c2. That is the run without a restore in which c3 alone has an old disk, where it must recover from them.
   Likewise a restored server must take the topology of coordinators that have replaced all that it knows.
 
+Two gaps could be closed, by a join id in the handshake, which I did not build: a server with a reused id reaches restored replicas until it is suspended, and a coordinator with one is taken for the member.
+
 So the manual's procedure now empties the directories of later nodes.
 
+**Wrong guess.** My first fix relied on a saved suspension against reused ids. The finder then kept the later servers off until `node add` had run, which is the natural order. Its script also showed that the ids which were added again must not count for the majority.
+
 **Cost.** A server that missed an addition, and hears neither a coordinator with a leader nor a known member of the group, ignores the new node. If the coordinators lose an addition, and no server from before it is left, the
-leader only warns. Two optional fields in heartbeats, and one key in a suspended server's store.
+leader only warns. Three fields in heartbeats, 13 bytes in the topology for each node that was ever added, and one key in a suspended server's store.
 
 **Tests.** `LaterNodeTest`, `joiners.pml`.

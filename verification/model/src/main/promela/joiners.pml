@@ -14,6 +14,7 @@ mtype = {
 mtype = {
   unassigned_node_reports,  /* the detector takes the heartbeat of any node */
   unknown_node_replicates,  /* a server takes Raft messages from any node */
+  id_identifies_node,       /* join ids are not compared */
   suspension_is_volatile    /* a restart ends a suspension */
 };
 
@@ -41,10 +42,9 @@ inline LoseEntries() {
   member = (restoresServers -> FIRST : member)
 }
 
-/* Without an earlier suspension, only an empty directory makes this safe. See journal/bug-manual-1.md. */
 inline AssignIdAgain() {
   printf("STEP AssignIdAgain\n");
-  markGoal(SuspendedIdIsAssignedAgain, true);
+  markGoal(SuspendedIdIsAssignedAgain, isSuspended);
   leader = READDED
 }
 
@@ -61,11 +61,14 @@ inline ReceiveMemberHeartbeat() {
   check(LossIsDetected, !hasLostEntries || member != ADDED || isRolledBack)
 }
 
+#define isNoMember \
+  ((leader == FIRST && !HAS_RACE(unassigned_node_reports)) || (leader == READDED && !HAS_RACE(id_identifies_node)))
+
 inline ReceiveJoinerHeartbeat() {
   printf("STEP ReceiveJoinerHeartbeat\n");
   if
   :: isSuspended -> isSuspended = leader != ADDED && !isRolledBack
-  :: !isSuspended && leader == FIRST && !isRolledBack && !HAS_RACE(unassigned_node_reports) ->
+  :: !isSuspended && isNoMember && !isRolledBack ->
      isSuspended = member != ADDED;
      wasSuspended = wasSuspended || isSuspended
   :: else -> isRolledBack = isRolledBack || leader != ADDED
@@ -78,7 +81,8 @@ inline ReceiveJoinerHeartbeat() {
 
 inline ReceiveJoinerAppend() {
   printf("STEP ReceiveJoinerAppend\n");
-  check(DiscardedLogIsNotFollowed, !isRestored)
+  /* With a reused id the server relies on the suspension. See journal/bug-manual-1.md. */
+  check(DiscardedLogIsNotFollowed, !isRestored || (member == READDED && !wasSuspended))
 }
 
 inline RestartJoiner() {
@@ -91,7 +95,7 @@ proctype Cluster() {
   do
   :: ACTION(!hasJoined, AddNode())
   :: ACTION(hasJoined && !hasLostEntries, LoseEntries())
-  :: ACTION(wasSuspended && leader == FIRST && !isRolledBack, AssignIdAgain())
+  :: ACTION(isRestored && leader == FIRST && !isRolledBack, AssignIdAgain())
   :: ACTION(member == FIRST, ApplyTopology())
   :: ACTION(true, ReceiveMemberHeartbeat())
   :: ACTION(hasJoined, ReceiveJoinerHeartbeat())

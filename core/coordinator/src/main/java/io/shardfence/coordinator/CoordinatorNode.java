@@ -46,6 +46,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,9 @@ public final class CoordinatorNode implements Endpoint {
     private final ServerLinks links;
     private final LinkHandover handover;
     private final PossibleVoters possibleVoters;
+    /** The peers whose last heartbeat was of a discarded history. Their ids may be those of members. */
+    private final Set<Integer> discardedServers = new TreeSet<>();
+
     private Topology topology;
     private long leaderOrStartTimeMs;
     private Consumer<Topology> topologyListener = changed -> {};
@@ -239,7 +244,7 @@ public final class CoordinatorNode implements Endpoint {
 
     private boolean isUnknownNode(int peer) {
         ClusterState state = machine == null ? null : machine.getState();
-        return state != null && state.isUnknownNode(peer);
+        return discardedServers.contains(peer) || (state != null && state.isUnknownNode(peer));
     }
 
     private void onTokenRedemption(int peer, TokenRedemption redemption) {
@@ -294,21 +299,23 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
-        Leader currentLeader = getLeader();
-        if (heartbeat.getSuspended()) {
-            if (currentLeader != null && peer > 0) {
-                currentLeader.onSuspendedHeartbeat(peer, heartbeat);
+        ClusterState state = machine == null ? null : machine.getState();
+        Leader leader = getLeader();
+        if (peer > 0 && (heartbeat.getSuspended() || (state != null && state.isFormerHolderOfId(peer, heartbeat)))) {
+            discardedServers.add(peer);
+            if (leader != null) {
+                leader.onDiscardedServerHeartbeat(peer, heartbeat);
                 links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, true, null);
             }
             return;
         }
+        discardedServers.remove(peer);
         if (peer > 0 && heartbeat.getSavedCoordinatorsCount() > 0) {
             heartbeat.getLinkedCoordinatorsList().forEach(this::addPossibleVoter);
             heartbeat.getSavedCoordinatorsList().forEach(this::addPossibleVoter);
             possibleVoters.recordWitness(peer, heartbeat.getSavedCoordinatorsList());
         }
         liveness.onHeartbeat(peer, heartbeat);
-        Leader leader = getLeader();
         if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {
             links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, findSettings(peer));
         }

@@ -506,6 +506,8 @@ public final class ServerNode implements Endpoint {
                         .setTopologyLeadershipId(getTopology().getLeadershipId())
                         .setPlacementDecision(getTopology().getPlacementDecision())
                         .setSuspended(peerFilter.isSuspended())
+                        .setJoinId(
+                                getTopology().getJoinIdsOrDefault(server.env().nodeId(), 0))
                         .addAllSavedCoordinators(savedCoordinators)
                         .setLegacyPlacement(Topologies.getLegacyPlacement(getTopology()))
                         .setDisk(describeDisk())

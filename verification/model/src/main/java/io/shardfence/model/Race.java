@@ -162,6 +162,10 @@ public enum Race implements KnownRace {
             Bounds.KEPT_SERVERS, "KeptServersAreHeard", "A report of an earlier creation activates a shard."),
     UNASSIGNED_NODE_REPORTS(
             Bounds.JOINER_AFTER_RESTORE, "RestoreIsNoRollback", "A node without an assigned id can log the rollback."),
+    ID_IDENTIFIES_NODE(
+            Bounds.JOINER_AFTER_RESTORE,
+            "RestoreIsNoRollback",
+            "A node whose id was assigned again counts as that member."),
     UNKNOWN_NODE_REPLICATES(
             Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A server takes Raft messages from any node."),
     SUSPENSION_IS_VOLATILE(

@@ -85,11 +85,39 @@ class LaterNodeTest {
         laterNodes.forEach(node -> node.getProcess().crash());
 
         replaceFirstServerWithoutStart();
+        coordinators.forEach(node -> node.getProcess().crash());
+        startNodes(laterNodes);
+
+        assertThat(laterNodes).noneMatch(this::servesReads);
+        startNodes(coordinators);
+        assertThat(isRolledBack()).isFalse();
+        assertThat(readValue()).isEqualTo("snapshot");
+    }
+
+    @Test
+    void laterServerThatFirstStartsAfterTheReuseOfItsIdIsSuspended() {
+        replaceNodes(servers);
+        restoreSnapshots(snapshots.keySet());
+        startNodes(snapshots.keySet());
+
+        replaceFirstServerWithoutStart();
+        for (SimulatedNode node : laterNodes.subList(1, 3)) {
+            ChangeNodeCommand.Builder change = ChangeNodeCommand.newBuilder()
+                    .setNode(node.getInfo().toBuilder().clearId());
+            simulation.requireOutcome(Commands.createNodeChange("add-" + node.getId(), change), OUTCOME_STATUS_OK);
+        }
         startNodes(laterNodes);
 
         assertThat(isRolledBack()).isFalse();
         assertThat(readValue()).isEqualTo("snapshot");
         assertThat(laterNodes).noneMatch(this::servesReads);
+
+        SimulatedNode added = laterNodes.get(0);
+        added.replaceDisk(new FakeDisk(simulation.getScheduler()));
+        added.start();
+        simulation.waitUntil(
+                "the emptied node has replaced the first",
+                () -> !cluster.getMembers().contains(servers.get(0)));
     }
 
     @Test

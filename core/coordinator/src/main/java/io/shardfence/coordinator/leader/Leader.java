@@ -210,8 +210,8 @@ public final class Leader implements StateListener {
         formationPermits.onHeartbeat(node, heartbeat);
     }
 
-    public void onSuspendedHeartbeat(int node, ServerHeartbeat heartbeat) {
-        rollbackDetector.onSuspendedHeartbeat(node, heartbeat);
+    public void onDiscardedServerHeartbeat(int node, ServerHeartbeat heartbeat) {
+        rollbackDetector.onDiscardedServerHeartbeat(node, heartbeat);
     }
 
     public void redeemToken(int node, TokenRedemption request) {

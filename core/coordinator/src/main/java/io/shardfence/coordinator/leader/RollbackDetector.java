@@ -66,7 +66,7 @@ final class RollbackDetector {
         Topology topology = context.state().getTopology();
         Decision decision = heartbeat.getPlacementDecision();
         boolean isServer = !Topologies.listCoordinators(topology).contains(node);
-        if (isServer && isLostDecision(decision)) {
+        if (isServer && context.state().lacksPlacementDecision(decision)) {
             markRollback(MarkRollback.newBuilder().setServer(node).setDecision(decision));
         } else if (Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), topology)) {
             markRollback(MarkRollback.newBuilder().setServer(node));
@@ -78,15 +78,17 @@ final class RollbackDetector {
         }
     }
 
-    /** The coordinators may have lost entries after all, or the disks from before the restore may be back. */
-    void onSuspendedHeartbeat(int node, ServerHeartbeat heartbeat) {
-        if (context.state().isRolledBack() || !hasLostPlacement(heartbeat)) {
+    /** A suspension ends if the coordinators have lost entries after all, or the disks from before the restore are back. */
+    void onDiscardedServerHeartbeat(int node, ServerHeartbeat heartbeat) {
+        if (!heartbeat.getSuspended()) {
+            suspendIfDiscarded(node, heartbeat);
+        } else if (context.state().isRolledBack() || !context.state().lacksPlacement(heartbeat)) {
             sendSuspension(node, false);
         }
     }
 
     private void suspendIfDiscarded(int node, ServerHeartbeat heartbeat) {
-        if (!hasLostPlacement(heartbeat)) {
+        if (!context.state().lacksPlacement(heartbeat)) {
             return;
         }
         if (unknownServers.add(node)) {
@@ -97,20 +99,26 @@ final class RollbackDetector {
         }
         context.replica()
                 .confirmRead(confirmed -> context.env().scheduler().schedule(0, () -> {
-                    if (confirmed && !isMarking && context.state().isUnknownNode(node) && hasRestoredMajority()) {
+                    if (confirmed && !isMarking && isNoMember(node, heartbeat) && hasRestoredMajority()) {
                         sendSuspension(node, true);
                     }
                 }));
     }
 
-    /** Without such servers, those that are unknown may hold the only rows. */
+    private boolean isNoMember(int node, ServerHeartbeat heartbeat) {
+        return context.state().isUnknownNode(node) || context.state().isFormerHolderOfId(node, heartbeat);
+    }
+
+    /** Without such servers, those that are unknown may hold the only rows. A member whose former holder runs does not count. */
     private boolean hasRestoredMajority() {
         List<ServerHeartbeat> heartbeats = context.state().getTopology().getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .filter(node -> context.liveness().isAlive(node.getId()) || !unknownServers.contains(node.getId()))
                 .map(node -> context.liveness().getRecentHeartbeat(node.getId()))
                 .toList();
         long restoredCount = heartbeats.stream()
-                .filter(heartbeat -> heartbeat.getTopologyVersion() > 0 && !hasLostPlacement(heartbeat))
+                .filter(heartbeat ->
+                        heartbeat.getTopologyVersion() > 0 && !context.state().lacksPlacement(heartbeat))
                 .count();
         return restoredCount >= Groups.getQuorumSize(heartbeats.size());
     }
@@ -120,17 +128,6 @@ final class RollbackDetector {
                 .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder().setSuspend(suspend))
                 .build();
         context.env().network().send(node, Lane.CONTROL, message);
-    }
-
-    private boolean hasLostPlacement(ServerHeartbeat heartbeat) {
-        return isLostDecision(heartbeat.getPlacementDecision())
-                || Topologies.isLostPlacement(
-                        heartbeat.getLegacyPlacement(), context.state().getTopology());
-    }
-
-    private boolean isLostDecision(Decision placementDecision) {
-        return !placementDecision.equals(context.state().getTopology().getPlacementDecision())
-                && !context.state().decisions.contains(placementDecision);
     }
 
     private void markRollback(MarkRollback.Builder mark) {

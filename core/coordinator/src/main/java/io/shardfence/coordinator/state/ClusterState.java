@@ -19,10 +19,12 @@ import io.shardfence.protocol.wire.CopyBottleneck;
 import io.shardfence.protocol.wire.CopyRate;
 import io.shardfence.protocol.wire.CopyRecord;
 import io.shardfence.protocol.wire.DailyWindows;
+import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MarkRollback;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.Topology;
@@ -303,6 +305,22 @@ public final class ClusterState implements CoordinatorView {
      */
     public boolean isUnknownNode(int node) {
         return !rolledBack && !membership.wasAssigned(node);
+    }
+
+    /** Returns whether the sender of {@code heartbeat} got the id {@code node} in a discarded history, and this one has assigned it again. */
+    public boolean isFormerHolderOfId(int node, ServerHeartbeat heartbeat) {
+        return !rolledBack
+                && heartbeat.getJoinId() != getTopology().getJoinIdsOrDefault(node, heartbeat.getJoinId())
+                && lacksPlacement(heartbeat);
+    }
+
+    public boolean lacksPlacement(ServerHeartbeat heartbeat) {
+        return lacksPlacementDecision(heartbeat.getPlacementDecision())
+                || Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), getTopology());
+    }
+
+    public boolean lacksPlacementDecision(Decision decision) {
+        return !decision.equals(getTopology().getPlacementDecision()) && !decisions.contains(decision);
     }
 
     /** Returns whether this state is known to be older than what shards have acted on. That is permanent. */

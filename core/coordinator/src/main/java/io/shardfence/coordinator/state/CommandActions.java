@@ -70,7 +70,8 @@ public final class CommandActions {
             case RESHARD, DRAIN ->
                 action.setBeginJob(normalized).setRejectsAbsentTarget(true).setReservesRules(true);
             case ABORT -> action.setAbort(normalized).setAlwaysKeepsServer(true);
-            case CHANGE_NODE -> action.setConfigure(normalized).setRequiresOneSpelling(true);
+            case CHANGE_NODE ->
+                action.setConfigure(normalized).setRequiresOneSpelling(true).setRecordsJoinId(true);
             default -> action.setConfigure(normalized);
         }
         return action.build();

@@ -77,6 +77,9 @@ public final class NodeActions {
         Topology.Builder next = state.getTopology().toBuilder();
         Outcome outcome = planChange(change, action, next);
         if (outcome.getStatus() == OutcomeStatus.OUTCOME_STATUS_OK) {
+            if (change.hasNode() && action.getRecordsJoinId()) {
+                next.putJoinIds(outcome.getNodeId(), state.decisions.getLeadershipId());
+            }
             state.membership.publishTopology(next);
             if (beginsJob) {
                 beginRemoval(command, action.getRemovalProgress());
