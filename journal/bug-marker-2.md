@@ -56,6 +56,7 @@ The medians of 0.6.0 were 0.53 s at 40 ms and 1.53 s at 80 ms. By reading, a rou
 
 **What remains.** Until there is output, a stream cannot be told from a closed socket on a link of that speed. Without a probe, its first conflicting writes therefore fail after a stall, and from a round trip of about 30 ms, where ten intervals exceed the leader's limit.
 At 300 ms, two intervals exceed a write's timeout, so probes do not suffice either.
+With a stall of 0.4 s before the first conflict, 208 and 209 of 750 writes failed at 150 ms, and none at 100 and 120 ms (proof-3).
 
 **Tests.** Those of streams in `CloseDetectorTest`, and `AbandonedWriteTest.writeBesideAConstantWriterOfItsKeyNeedsOneProof` and `writeThatGetsNoProofFailsDefinitely`.
 

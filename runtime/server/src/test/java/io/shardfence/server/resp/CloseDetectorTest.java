@@ -313,6 +313,22 @@ class CloseDetectorTest {
     }
 
     @Test
+    void streamOfConditionalWritesOfOneKeyDoesNotFallBehind() {
+        connection.roundTripMs = 40;
+        StringBuilder output = new StringBuilder();
+
+        // 50 writes a second, for 4 s.
+        for (int index = 0; index < 200; index++) {
+            output.append(connection.exchangeBytes(encodeCommand("SET", "contended", "v".repeat(20_000), "XX")));
+            connection.runLoop(20);
+        }
+
+        long replyCount = output.toString().lines().count();
+        assertThat(replyCount).isPositive();
+        KnownBugs.expectFailure("proof-1", () -> assertThat(replyCount).isGreaterThan(100));
+    }
+
+    @Test
     void streamThatNeededAProofBeforeALagLosesNoWrite() {
         String output = streamWritesAndReadReplies(20);
         keyspace.contendedKeys.clear();
