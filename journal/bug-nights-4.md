@@ -17,4 +17,4 @@
 - **What remains.** A restore without write access has no channel to a prune that has it. Two clusters that were cloned from volumes, or that 0.5.0 created with one id, share a pin, which the first to finish deletes.
 - **Cost.** One small write for each run of a restore, and two more directories in each listing of a prune.
 - **Tests.** `BackupAfterRollbackTest.pruneKeepsTheBackupOfALostClusterAndThatOfAnUnfinishedRestore`, and three in `CatalogTest`, of which one writes the pin before each store call of a prune in turn.
-- **Expected to fail.** The prune after a refused pin, in that test of `BackupAfterRollbackTest`. The shared pin has no test.
+- **Expected to fail.** The prune after a refused pin, in that test of `BackupAfterRollbackTest`. For the shared pin, `restoreIntoACloneKeepsThePinOfTheOriginal`.

@@ -8,6 +8,6 @@
 - **Fix.** Only the shards' logs prove descent from the newest backup. Without that proof, the backup begins a history.
 - **Rejected.** Recording each shard's log position at the end of a restore would keep one history, but changes the coordinator's state, and does not help backups of 0.5.0.
 - **Cost.** After a restore into a new cluster, the upgrade, or a damaged newest manifest, `prune` keeps and names the earlier history's backups until `--delete`.
-- **Not changed.** For a concurrent backup that was cut after the newest finished one, the coordinator's record of its beginning still decides.
+- **Not changed.** For a concurrent backup that was cut after the newest finished one, the coordinator's record of its beginning still decided, until [prune-1](bug-prune-1.md).
 - **Tests.** `BackupAfterRollbackTest.pruneKeepsARestoredBackupAfterARollbackOfTheServer` and `pruneKeepsABackupWhoseCutsWereUnreadableAfterARollbackOfTheServer`.
   `emptyClusterDoesNotSupersedeTheBackupOfALostHistory` expected that the restored backup is deleted, and now expects that it is kept.

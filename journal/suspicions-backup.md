@@ -29,6 +29,10 @@ A model checked each on 0.6.0.
 | A reply without a topology renews the lease of an HTTP operation | True, although no way to get such a reply is known. It now ends the node's own lease, and still does not count as the removal of another node. | Reading; `BackupOperationLogTest` |
 | The cluster file's owner loses access when another user replaces it | True, also for its group and for the lock file, because only root can keep the owner. Both now get ACL entries, and the new group gains nothing. On a file system without ACLs the loss remains. | Running: `DurableFilesTest` |
 | `export --key-file` without `--repository` is ignored | True, and now exit 2, because it suggests an encrypted output. | Running: `RestoreSafetyTest` |
+| A damaged manifest of a pinned backup, or a damaged pin whose manifest is gone, stops every `prune` | True, and the error did not name the remedy, `--delete`. Such a backup now keeps the files of all backups up to its own, as in [last-1](bug-last-1.md), and the prune goes on. | Running: `CatalogTest` |
+| The `finish` of an older backup replaces `last_backup` | True: the backup age was then too high. The later cut now stays. Cluster time never falls and bounds a cut's time, so a wrong `time_us` cannot block later backups. | Running: `BackupActionsTest` |
+| The coordinator's record proves descent from a concurrent backup | True, and [fixed](bug-prune-1.md). | Running: `BackupAfterRollbackTest` |
+| The manual says that a restore that 0.2.0 left unfinished resumes | False: the manual and the upgrade steps say that it exits 3 and must be repeated into an empty cluster. To the command it is a cluster with other rows. | Reading; `BackupRestoreTest` checks that refusal |
 
 ## Parallel snapshots
 

@@ -1,5 +1,6 @@
 package io.shardfence.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.PendingBackup;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.ShardCut;
+import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,6 +120,61 @@ class BackupAfterRollbackTest {
     }
 
     @Test
+    void pruneKeepsAConcurrentBackupThatWasCutBeforeARollbackOfTheServer() throws Exception {
+        List<String> nodes = List.of("server-1");
+        TestRows.writeRows(cluster, Map.of("kept", "old"));
+        runBackup();
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        JsonNode lostId = runBackup().get("backup");
+        restoreVolumes(nodes);
+
+        try (Repository repository = openRepository();
+                ShardfenceClient client = TestRows.connectClient(cluster)) {
+            // The next backup finds that one only after it has chosen its base.
+            Path manifest = Path.of(getRepositoryPath(), "backups", lostId.asText());
+            Path hiddenManifest = Files.move(manifest, directory.resolve("manifest"));
+            new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {})
+                    .addBackup(false, cut -> {
+                        assertThat(hiddenManifest.toFile().renameTo(manifest.toFile()))
+                                .isTrue();
+                        StatusReply status = cluster.getAdmin().getBriefStatus();
+                        assertThat(cut.takeCut(status, Duration.ofSeconds(1), Duration.ofMinutes(1)))
+                                .isTrue();
+                        return status;
+                    });
+        }
+
+        assertThat(runPrune().get("earlier_history_backups")).containsExactly(lostId);
+    }
+
+    @Test
+    void restoreIntoACloneKeepsThePinOfTheOriginal() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        String restoredId = runBackup().get("backup").asText();
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            client.delete("added".getBytes(UTF_8)).join();
+        }
+        runFullBackup();
+        saveVolumes(nodes);
+        String[] restore = {"restore", "--backup", restoredId, "--repository", getRepositoryPath()};
+        Path rowFile = findRowFile(restoredId);
+        flipBit(rowFile);
+        cluster.runJson(3, restore);
+        flipBit(rowFile);
+        assertThat(runPrune().at("/restore_pins/0/backup").asText()).isEqualTo(restoredId);
+
+        // The clone runs in place of the original, whose restore stays unfinished.
+        restoreVolumes(nodes);
+        cluster.runJson(0, restore);
+
+        JsonNode prune = runPrune();
+        KnownBugs.expectFailure(
+                "nights-4", () -> assertThat(prune.get("deleted")).isEmpty());
+    }
+
+    @Test
     void pruneKeepsTheBackupOfALostClusterAndThatOfAnUnfinishedRestore() throws IOException {
         List<String> nodes = List.of("coordinator-1", "server-1");
         saveVolumes(nodes);
@@ -125,12 +182,7 @@ class BackupAfterRollbackTest {
         String restoredId = runBackup().get("backup").asText();
         String lostId = runFullBackup();
         restoreVolumes(nodes);
-        Path rowFile;
-        try (Stream<Path> paths = Files.walk(Path.of(getRepositoryPath(), "data", restoredId))) {
-            rowFile = paths.filter(path -> path.getFileName().toString().startsWith("rows-"))
-                    .findFirst()
-                    .orElseThrow();
-        }
+        Path rowFile = findRowFile(restoredId);
         String[] restore = {"restore", "--backup", restoredId, "--repository", getRepositoryPath()};
         // A corrupt block interrupts the restore after its fence.
         flipBit(rowFile);
@@ -174,9 +226,7 @@ class BackupAfterRollbackTest {
         restoreVolumes(nodes);
         TestRows.writeRows(cluster, Map.of("later", "kept"));
 
-        try (Repository repository = Repository.open(RepositoryAccess.newBuilder()
-                        .setLocation(getRepositoryPath())
-                        .build());
+        try (Repository repository = openRepository();
                 ShardfenceClient client = TestRows.connectClient(cluster)) {
             Catalog catalog = new Catalog(repository);
             BackupManifest manifest = catalog.readManifest(lostId);
@@ -216,6 +266,19 @@ class BackupAfterRollbackTest {
 
     private String getRepositoryPath() {
         return directory.resolve("repository").toString();
+    }
+
+    private Repository openRepository() throws IOException {
+        return Repository.open(
+                RepositoryAccess.newBuilder().setLocation(getRepositoryPath()).build());
+    }
+
+    private Path findRowFile(String backupId) throws IOException {
+        try (Stream<Path> paths = Files.walk(Path.of(getRepositoryPath(), "data", backupId))) {
+            return paths.filter(path -> path.getFileName().toString().startsWith("rows-"))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 
     private void assertBackupEqualsCluster() {

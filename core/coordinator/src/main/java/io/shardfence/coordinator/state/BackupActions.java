@@ -10,7 +10,7 @@ import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RowVersioning;
 import java.util.Optional;
 
-/** The row version, which every directive carries, and the last backup that finished. See journal/row-versions.md. */
+/** The row version, which every directive carries, and the finished backup with the latest cut. See journal/row-versions.md. */
 public final class BackupActions {
     private final StateContext context;
     private RowVersioning rowVersioning;
@@ -42,11 +42,13 @@ public final class BackupActions {
                     .build();
             context.listener.onSettingsChanged();
         } else if (command.getEvent() == BackupEvent.BACKUP_EVENT_FINISH) {
-            lastBackup = FinishedBackup.newBuilder()
-                    .setBackup(command.getBackup())
-                    .setTimeUs(
-                            command.getTimeUs() == 0 ? context.timeUs : Math.min(context.timeUs, command.getTimeUs()))
-                    .build();
+            long cutTimeUs = command.getTimeUs() == 0 ? context.timeUs : Math.min(context.timeUs, command.getTimeUs());
+            if (cutTimeUs >= lastBackup.getTimeUs()) {
+                lastBackup = FinishedBackup.newBuilder()
+                        .setBackup(command.getBackup())
+                        .setTimeUs(cutTimeUs)
+                        .build();
+            }
         }
         return Outcomes.createOk().build();
     }

@@ -1,8 +1,6 @@
 package io.shardfence.backup.job;
 
-import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.api.backup.BackupEvents;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.PendingBackup;
@@ -35,16 +33,12 @@ record Predecessor(String backupId, List<ShardEntryId> cuts) {
     }
 
     /**
-     * Returns whether the backup {@code newId} is proved to descend from this one, and from any that was cut in between. The
-     * coordinator's record of this backup or of its restore is no proof, because it outlasts a rollback of a shard.
+     * Returns whether the backup {@code newId} is proved to descend from this one, and no other was cut in between. The
+     * coordinator's record of a backup or of its restore is no proof, because it outlasts a rollback of a shard.
      */
-    boolean isContinuedBy(String newId, List<ShardCut> newCuts, AdminClient admin, Catalog catalog) throws IOException {
-        for (String id : listLaterCutIds(catalog)) {
-            if (!id.equals(newId) && !BackupEvents.isBegun(admin, id)) {
-                return false;
-            }
-        }
-        return backupId.isEmpty() || ClusterCut.continuesBase(newCuts, cuts);
+    boolean isContinuedBy(String newId, List<ShardCut> newCuts, Catalog catalog) throws IOException {
+        return listLaterCutIds(catalog).stream().noneMatch(id -> id.compareTo(newId) < 0)
+                && (backupId.isEmpty() || ClusterCut.continuesBase(newCuts, cuts));
     }
 
     /** Returns the backups after this one that are finished, or may still be. */

@@ -153,7 +153,7 @@ public final class RepositoryBackup {
                         "taking a full backup, because the shards' logs do not contain the cut of the previous one");
                 pending.clearBaseRowVersion().getManifestBuilder().clearLayers();
             }
-            if (!predecessor.isContinuedBy(id, cut.getShards(), admin, catalog)) {
+            if (!predecessor.isContinuedBy(id, cut.getShards(), catalog)) {
                 new Histories(repository).beginHistory(id);
                 notices.accept(
                         "warning: backup " + id + " begins a new history, because this cluster may lack rows of the"

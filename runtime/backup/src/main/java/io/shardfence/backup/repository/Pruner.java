@@ -45,8 +45,11 @@ final class Pruner {
         List<String> prunedIds = excludeIds(excludeIds(before.backupIds(), newestIds), pinnedIds);
         List<String> keptIds = excludeIds(before.backupIds(), prunedIds);
         Set<String> neededIds = listNeeds(
-                before.pendingIds(), excludeIds(keptIds, earlierHistoryIds), excludePins(pins, earlierHistoryIds));
-        neededIds.addAll(listEarlierNeeds(earlierHistoryIds, before.dataIds()));
+                before.pendingIds(),
+                excludeIds(keptIds, earlierHistoryIds),
+                excludePins(pins, earlierHistoryIds),
+                before.dataIds());
+        neededIds.addAll(listProtectedNeeds(earlierHistoryIds, before.dataIds()));
         for (RestorePin pin : before.pins()) {
             if (!pins.contains(pin)) {
                 pin.deleteFile(repository);
@@ -65,7 +68,8 @@ final class Pruner {
         neededIds.addAll(listNeeds(
                 after.pendingIds(),
                 excludeIds(after.backupIds(), earlierHistoryIds),
-                excludePins(after.pins(), earlierHistoryIds)));
+                excludePins(after.pins(), earlierHistoryIds),
+                after.dataIds()));
         for (String id : after.dataIds()) {
             if (!neededIds.contains(id)) {
                 catalog.deleteData(id);
@@ -141,7 +145,8 @@ final class Pruner {
         List<String> otherPendingIds = new ArrayList<>(listing.pendingIds());
         otherPendingIds.remove(backupId);
         try {
-            if (listNeeds(otherPendingIds, listing.backupIds(), listing.pins()).contains(backupId)) {
+            if (listNeeds(otherPendingIds, listing.backupIds(), listing.pins(), listing.dataIds())
+                    .contains(backupId)) {
                 return;
             }
         } catch (AdminException e) {
@@ -199,30 +204,41 @@ final class Pruner {
         }
     }
 
-    /** Returns the ids whose directories in {@code data} those backups and pins need. */
-    private Set<String> listNeeds(List<String> pendingIds, List<String> backupIds, List<RestorePin> pins)
+    /** Returns the ids whose directories in {@code data} those backups and pins need. {@code dataIds} lists that directory. */
+    private Set<String> listNeeds(
+            List<String> pendingIds, List<String> backupIds, List<RestorePin> pins, List<String> dataIds)
             throws IOException {
         Set<String> neededIds = listPendingNeeds(pendingIds);
-        readManifests(backupIds).forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
-        for (RestorePin pin : pins) {
-            if (!backupIds.contains(pin.backupId())) {
+        List<String> unpinnedIds =
+                excludeIds(backupIds, pins.stream().map(RestorePin::backupId).toList());
+        readManifests(unpinnedIds).forEach(manifest -> neededIds.addAll(listDataIds(manifest)));
+        neededIds.addAll(listProtectedNeeds(excludeIds(backupIds, unpinnedIds), dataIds));
+        for (RestorePin pin : excludePins(pins, backupIds)) {
+            try {
                 pin.findManifest(repository).ifPresent(manifest -> neededIds.addAll(listDataIds(manifest)));
+            } catch (AdminException e) {
+                neededIds.addAll(listPossibleNeeds(pin.backupId(), dataIds));
             }
         }
         return neededIds;
     }
 
-    /** No new backup supersedes an unreadable manifest of an earlier history. It may build on any backup before it. */
-    private Set<String> listEarlierNeeds(List<String> backupIds, List<String> dataIds) throws IOException {
+    /** No new backup supersedes one that is pinned or of an earlier history, so its damage must not block a prune. */
+    private Set<String> listProtectedNeeds(List<String> backupIds, List<String> dataIds) throws IOException {
         Set<String> neededIds = new HashSet<>();
         for (String id : backupIds) {
             try {
                 neededIds.addAll(listDataIds(catalog.readManifest(id)));
             } catch (AdminException e) {
-                dataIds.stream().filter(dataId -> dataId.compareTo(id) <= 0).forEach(neededIds::add);
+                neededIds.addAll(listPossibleNeeds(id, dataIds));
             }
         }
         return neededIds;
+    }
+
+    /** A backup whose manifest is unreadable may build on any backup before it. */
+    private static List<String> listPossibleNeeds(String backupId, List<String> dataIds) {
+        return dataIds.stream().filter(id -> id.compareTo(backupId) <= 0).toList();
     }
 
     private Set<String> listPendingNeeds(List<String> pendingIds) throws IOException {

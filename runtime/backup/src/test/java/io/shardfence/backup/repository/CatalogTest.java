@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
     @TempDir
@@ -142,6 +144,34 @@ class CatalogTest {
 
         assertThat(catalog.pruneBackups(1, List.of()).deletedIds()).containsExactly(supersededId);
         backups.expectRows(pinnedId, List.of(pinnedId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadableManifestOfAPinnedBackupKeepsAllOlderFilesAndBlocksNoPrune(boolean onlyThePinHasIt) throws Exception {
+        List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
+        RestorePin pin = new RestorePin(ids.get(1), 1, "target");
+        BackupManifest manifest = catalog.readManifest(null);
+        assertThat(pin.writeFile(backups.repository, manifest)).isTrue();
+        String supersededId = backups.addBackup(true);
+        String newestId = backups.addBackup(true);
+        Path damagedFile = directory.resolve("backups").resolve(pin.backupId());
+        if (onlyThePinHasIt) {
+            Files.delete(damagedFile);
+            damagedFile = directory.resolve("restores").resolve(pin.backupId() + ".0000000000000001.target");
+        }
+        flipBit(damagedFile);
+
+        PruneResult result = catalog.pruneBackups(1, List.of());
+
+        assertThat(result.deletedIds()).containsExactly(ids.get(0), supersededId);
+        assertThat(result.pins()).containsExactly(pin);
+        assertThat(directory.resolve("data").toFile().list())
+                .containsExactlyInAnyOrder(ids.get(0), ids.get(1), newestId);
+        FileCheck.checkLayers(backups.repository, manifest.getLayersList());
+
+        catalog.pruneBackups(1, List.of(pin.backupId()));
+        assertThat(directory.resolve("data").toFile().list()).containsExactly(newestId);
     }
 
     @Test
