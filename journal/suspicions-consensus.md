@@ -14,7 +14,7 @@ A model auditing the manual and the journal raised these. A second model gave th
 | The liveness phase never crashes a survivor beside a dead node | It does now, at its end, unless a group may have four voters. No seed of 1,500 failed there. | Running |
 | Four voters have no revocation | **True, and left.** A recovery needs all three peers, so a restart beside a dead voter leaves the group without a quorum until that voter returns or `recover --trust-disks` runs. No answer is wrong. Two answers are unsafe (race `recovery-quorum-too-small`). A proof that three survivors issue would be a new protocol, for a size that survives no more faults than three. The manual now says so. | Running: `RestartBesideDeadVoterTest.restartAmongFourVotersWaitsForTheDeadOne` |
 | A copy of the only coordinator has no admission wait | **It needs none.** It answers only after servers' heartbeats, which go to the listed address. A copy on other ports acknowledged no stop in four starts of 15 s, beside the running and the stopped original. A copy at the listed address is an old disk of a sole voter, which no wait detects. | Running; the last case by reasoning |
-| After a new bootstrap of all coordinators, an emptied server is refused by its peers | **True, and left.** It takes the new creation id. Reads through the others, `backup` and `export` had all 200 rows, and such a cluster repairs no replica anyway. But the log advised emptying the *older* nodes, which held the only rows. That advice is corrected. | Running |
-| The same, if all servers of one shard are empty at that bootstrap | **True, and left.** In 2 of 3 runs with single replicas the empty shard formed before the rollback was logged, and the coordinator refused the other servers. Their rows stay on their disks. A new cluster looks the same until an old server is heard, which can take any time. The manual gives the order of starts. | Running |
+| After a new bootstrap of all coordinators, an emptied server is refused by its peers | **True, and open** as [bootstrap-2](bug-bootstrap-1.md#emptied-servers). It takes the new creation id. Reads through the others, `backup` and `export` had all 200 rows, and such a cluster repairs no replica anyway. But the log advised emptying the *older* nodes, which held the only rows. That advice is corrected. | Running |
+| The same, if all servers of one shard are empty at that bootstrap | **True, and open** as [bootstrap-3](bug-bootstrap-1.md#emptied-servers). In 2 of 3 runs with single replicas the empty shard formed before the rollback was logged, and the coordinator refused the other servers. Their rows stay on their disks. A new cluster looks the same until an old server is heard, which can take any time. The manual gives the order of starts. | Running |
 | After `shard add` and a new bootstrap, `backup` exits 3 | True, and open as [bootstrap-1](bug-bootstrap-1.md). | Running |
 | All coordinators lose a stop that no shard saw (entry 10) | [No fix keeps promise 8](bug-audit-10.md). | Reasoning |

@@ -3,8 +3,10 @@ package io.shardfence.simulator;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.raft.RaftOptions;
@@ -12,36 +14,89 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The only coordinator loses its disk, and is bootstrapped again beside three servers that have kept theirs. */
+/** The only coordinator loses its disk, and is bootstrapped again beside three servers. */
 class LostCoordinatorsTest {
-    private final Simulation simulation = new Simulation(
-            1, new ClusterShape(1, 3, 1, 3, 16, 1, 8, true, 256, 4096, RaftOptions.DEFAULT), RuleSet.PRODUCTION, 1);
-    private final SimulatedCluster cluster = simulation.getCluster();
-
     /** A backup cuts the shards of the coordinator's topology. */
     @Test
     void coordinatorKnowsAShardThatTheClusterFileLacks() {
-        simulation.startCluster();
+        Simulation simulation = startSimulation(1, 3);
+        SimulatedCluster cluster = simulation.getCluster();
         Command addShard = Command.newBuilder()
                 .setId("add")
                 .setAddShards(AddShardsCommand.newBuilder().setCount(1))
                 .build();
         simulation.requireOutcome(addShard, OUTCOME_STATUS_OK);
-        simulation.getScheduler().runFor(20_000);
-        cluster.allowRollback();
-        SimulatedNode coordinator = cluster.getNode(1);
 
-        coordinator.replaceDisk(new FakeDisk(simulation.getScheduler()));
-        simulation.getScheduler().runFor(1_000);
-        coordinator.startWithBootstrap();
-        simulation.getScheduler().runFor(20_000);
+        SimulatedNode coordinator = bootstrapAgain(simulation);
 
-        assertThat(cluster.findCoordinatorLeader()).isPresent();
         assertThat(cluster.getNode(2).getTopology().getShardsCount()).isEqualTo(2);
         KnownBugs.expectFailure(
                 "bootstrap-1",
                 () -> assertThat(coordinator.getTopology().getShardsCount()).isEqualTo(2));
+    }
+
+    @Test
+    void serverThatIsEmptiedAfterTheBootstrapCatchesUp() {
+        Simulation simulation = startSimulation(1, 3);
+        bootstrapAgain(simulation);
+        SimulatedNode server = simulation.getCluster().getNode(4);
+
+        emptyDisk(simulation, server);
+        server.start();
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(simulation.getCluster().findShardLeader(0)).isPresent();
+        assertThat(server.getRaftHost().hasGroup(0)).isTrue();
+        KnownBugs.expectFailure(
+                "bootstrap-2",
+                () -> assertThat(server.getRaftHost().getWaitingReplicas()).isEmpty());
+    }
+
+    @Test
+    void coordinatorHearsAnOldServerAfterEmptyOnesHaveFormedTheirShards() {
+        Simulation simulation = startSimulation(3, 1);
+        SimulatedCluster cluster = simulation.getCluster();
+        SimulatedNode oldServer = cluster.getNode(2);
+        oldServer.getProcess().crash();
+        cluster.allowRollback();
+        SimulatedNode coordinator = cluster.getNode(1);
+        List<SimulatedNode> emptiedNodes = List.of(coordinator, cluster.getNode(3), cluster.getNode(4));
+        emptiedNodes.forEach(node -> emptyDisk(simulation, node));
+        emptiedNodes.forEach(SimulatedNode::startWithBootstrap);
+        simulation.waitUntil("a shard has formed", () -> Topologies.hasFormedShard(coordinator.getTopology()));
+
+        oldServer.start();
+        simulation.getScheduler().runFor(20_000);
+
+        String idleReason = simulation.readStatus().getIdleReason();
+        KnownBugs.expectFailure("bootstrap-3", () -> assertThat(idleReason).isEqualTo(ClusterState.ROLLBACK_REASON));
+    }
+
+    private static Simulation startSimulation(int shardCount, int replicaCount) {
+        ClusterShape shape = new ClusterShape(
+                1, 3, shardCount, replicaCount, 16, shardCount, 8, true, 256, 4096, RaftOptions.DEFAULT);
+        Simulation simulation = new Simulation(1, shape, RuleSet.PRODUCTION, 1);
+        simulation.startCluster();
+        return simulation;
+    }
+
+    /** Returns the coordinator, which leads again. */
+    private static SimulatedNode bootstrapAgain(Simulation simulation) {
+        SimulatedCluster cluster = simulation.getCluster();
+        simulation.getScheduler().runFor(20_000);
+        cluster.allowRollback();
+        emptyDisk(simulation, cluster.getNode(1));
+        cluster.getNode(1).startWithBootstrap();
+        simulation.getScheduler().runFor(20_000);
+        return cluster.findCoordinatorLeader().orElseThrow();
+    }
+
+    private static void emptyDisk(Simulation simulation, SimulatedNode node) {
+        node.replaceDisk(new FakeDisk(simulation.getScheduler()));
+        // In the simulator a message outlives its sender's connection.
+        simulation.getScheduler().runFor(1_000);
     }
 }
