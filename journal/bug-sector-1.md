@@ -6,7 +6,7 @@
 
 **Cause.** The page cache reads large folios, and one bad block fails all of a folio. The fix's test failed only the reads that covered the bad byte.
 
-A second cause, sector-2: if the file ended inside that page, its rewrite was partial, and so needed a read too.
+A second cause, [sector-2](bug-sector-2.md): if the file ended inside that page, its rewrite was partial, and so needed a read too.
 
 **Fix.** After a failed read, the start reads the intact pages with direct I/O, overwrites the copied page the same way, and cuts off the later ones at a page boundary. An ordinary start is unchanged.
 

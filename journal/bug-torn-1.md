@@ -32,7 +32,7 @@ acknowledged row without an error once, and refused to start twice. In 60, this 
 A cluster of 0.6.0 that was killed with moves in flight then ran on this version, on 0.6.0 and on this version again, with a `kill -9` between. It kept all 1,000 rows, and committed its job.
 
 **RocksDB's manifest** rewrites its last page too, and is not repaired. The same library was run for 40 starts on its syncs: 14 exited with corruption, and none served a wrong row. A group of three rebuilds such a node.
-If RocksDB opens an older state instead, the log replays the rest, or the node reports that it begins too late. One case was silent: RocksDB skips a block from a zeroed record on, and applies a later block that begins with a whole record.
+If RocksDB opens an older state instead, the log replays the lost flushes, or the node reports that it begins too late. It cannot replay an ingestion, which this fix overlooked: see [sector-3](bug-sector-3.md). Another case was silent: RocksDB skips a block from a zeroed record on, and applies a later block that begins with a whole record.
 `ManifestCheck` now refuses that. It was shown only on a constructed file.
 
 **Limit.** A disk that destroys more than the aligned 4 KiB being written. The first start after an upgrade can rewrite the last commit of the earlier release without a copy.

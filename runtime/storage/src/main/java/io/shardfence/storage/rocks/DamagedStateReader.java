@@ -2,6 +2,7 @@ package io.shardfence.storage.rocks;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.storage.StorageException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,9 +40,10 @@ public final class DamagedStateReader {
     public static boolean isIntact(Path directory) {
         try (RocksInstance instance = new RocksInstance(directory);
                 RocksDB database = openDatabase(instance, directory)) {
+            ManifestCheck.checkManifest(directory);
             database.verifyChecksum();
             return true;
-        } catch (RocksDBException e) {
+        } catch (RocksDBException | StorageException e) {
             return false;
         }
     }

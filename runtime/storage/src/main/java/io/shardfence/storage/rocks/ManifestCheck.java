@@ -26,7 +26,10 @@ final class ManifestCheck {
 
     private ManifestCheck() {}
 
-    /** Throws if the manifest is missing, if CURRENT is missing beside table files, if a whole record has a wrong length, or if a block follows zeroed records. */
+    /**
+     * Throws if the manifest is missing, if CURRENT is missing beside table files, if a whole record has a wrong length, if a block
+     * follows zeroed records, or if the manifest contradicts its {@link ManifestMarker}.
+     */
     static void checkManifest(Path directory) {
         Path manifest = directory;
         try {
@@ -34,6 +37,7 @@ final class ManifestCheck {
             if (name.matches("MANIFEST-\\d+\n")) {
                 manifest = directory.resolve(name.strip());
                 checkBlocks(manifest);
+                ManifestMarker.checkSyncedEnd(manifest);
             }
         } catch (NoSuchFileException e) {
             if (!manifest.equals(directory)) {

@@ -252,6 +252,7 @@ final class StoreWriter {
         try {
             retryWhileDiskIsFull(() -> database.ingestionLink.createLink(table));
             retryWhileDiskIsFull(this::ingestAfterNeededFlush);
+            ManifestMarker.writeMarker(database.directory);
             return true;
         } catch (RocksDBException | IOException e) {
             // If the cause lies in the database and not in the file, its next write or flush fails too.
