@@ -39,6 +39,7 @@ Expected to fail: `serverThatIsEmptiedAfterTheBootstrapCatchesUp`.
 **bootstrap-3.** If a shard of empty servers forms before an old server is heard, the coordinators take the cluster for a new one, and refuse the old servers.
 With three single replicas, all rows were moved to the third. The other two and the coordinator were emptied, and the third started last.
 129 of 200 reads through an emptied server said "not found", and `export` exited 0 with 71 rows. `backup` exited 3, because two shards claimed the same chunks, and `status` showed the third server as down.
+No row was destroyed: after a `stop`, `snapshot --shard` of the intact shard saved all 200.
 
 | Option | Why not |
 |---|---|

@@ -7,3 +7,6 @@
 **Fix.** Those pins are left out too, because their backups' needs are counted already. It costs nothing.
 
 **Test.** `CatalogTest.damagedPinOfAKeptBackupOfAnEarlierHistoryBlocksNoPrune`.
+
+**Checked again.** Another model ran 89 prunes of a repository with three histories and up to four pins, with random damage to manifests and pins, `--delete`, a rival prune or a killed one before it.
+All exited 0 and kept every needed file. That build also had the fix for [other pinned backups](suspicions-backup.md).

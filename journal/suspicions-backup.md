@@ -33,6 +33,7 @@ A model checked each on 0.6.0.
 | The `finish` of an older backup replaces `last_backup` | True: the backup age was then too high. The later cut now stays. Cluster time never falls and bounds a cut's time, so a wrong `time_us` cannot block later backups. | Running: `BackupActionsTest` |
 | The coordinator's record proves descent from a concurrent backup | True, and [fixed](bug-prune-1.md). | Running: `BackupAfterRollbackTest` |
 | The manual says that a restore that 0.2.0 left unfinished resumes | False: the manual and the upgrade steps say that it exits 3 and must be repeated into an empty cluster. To the command it is a cluster with other rows. | Reading; `BackupRestoreTest` checks that refusal |
+| Backups exit 75 at a round trip of 240 ms | True with the default `--max-pause`, as designed, and the manual now gives the value. Beside 16 writers, the default failed in its one run, and `1s` succeeded in 3 of 3 without a failed write. | Running, with all peer traffic delayed |
 
 ## Parallel snapshots
 
