@@ -12,7 +12,7 @@ Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a
 | Coordinator leader | A node whose id it has never assigned is no evidence of a rollback, and gets no token. | If the coordinators alone have lost the addition, a member's heartbeat shows it. |
 | Coordinator leader | After a read confirmation it suspends such a server, if a majority of its own servers have no lost placement. The server saves that. | The suspension ends when the log has that server's placement, or a rollback. |
 | Coordinator | It treats a server whose id was assigned again in the same way. The topology records the leadership that added each node, and the heartbeat repeats that join id. | The join ids are equal. |
-| Server | It takes no message for a replica from an id above its topology's, unless one of its replicas names that node. | A coordinator or any known member of the group tells it. |
+| Server | It takes no message for a replica from an id above its topology's, unless one of its replicas names that node, or it has been without the coordinator leader and a leader of one of its groups for 5 s. | A coordinator tells it, or it waits 5 s. |
 | Coordinator | Likewise, but only until it has had no known leader for 5 s. | The same, or it waits 5 s. |
 
 | Other option | Why not |
@@ -30,11 +30,18 @@ Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a
 
 Two gaps could be closed, by a join id in the handshake, which I did not build: a server with a reused id reaches restored replicas until it is suspended, and a coordinator with one is taken for the member.
 
+**One later coordinator at a later outage** (suspend-1) is open too, but not proved. It is never suspended, so it takes over when the restored ones have no leader for 5 s. A restored coordinator could save the ids that it has heard
+beside a known leader. I did not build that: a wrong entry would lock out a real member for good. A restored sole coordinator needs no outage (suspend-4): it resigns for a later one, because
+its own disk may be the old one ([core-3](bug-core-3.md)).
+
 So the manual's procedure now empties the directories of later nodes.
 
 **Wrong guess.** My first fix relied on a saved suspension against reused ids. The finder then kept the later servers off until `node add` had run, which is the natural order. Its script also showed that the ids which were added again must not count for the majority.
 
-**Cost.** A server that missed an addition, and hears neither a coordinator with a leader nor a known member of the group, ignores the new node. If the coordinators lose an addition, and no server from before it is left, the
+I also assumed that any known member tells a stale server of a new one. A follower does not, so a tester's shard stayed unavailable with two intact replicas while the coordinators were down (suspend-2).
+Hence the server's 5 s, at the price that a restored server without any leader follows a later one.
+
+**Cost.** A server that missed an addition, and hears no coordinator leader, ignores the new node for up to 5 s. If the coordinators lose an addition, and no server from before it is left, the
 leader only warns. Three fields in heartbeats, 13 bytes in the topology for each node that was ever added, and one key in a suspended server's store.
 
 **Tests.** `LaterNodeTest`, `joiners.pml`.

@@ -77,7 +77,7 @@ inline ReceiveJoinerHeartbeat() {
   check(OnlyDiscardedNodeStaysSuspended, !isSuspended || (hasLostEntries && !isRolledBack))
 }
 
-/* ---- PeerFilter ---- */
+/* ---- PeerFilter, while the member hears the coordinator leader or its groups have leaders ---- */
 
 inline ReceiveJoinerAppend() {
   printf("STEP ReceiveJoinerAppend\n");

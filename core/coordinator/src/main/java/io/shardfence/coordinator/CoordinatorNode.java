@@ -238,7 +238,6 @@ public final class CoordinatorNode implements Endpoint {
     private boolean acceptsRaftMessages(int peer) {
         return !isUnknownNode(peer)
                 || raftHost.isKnownMember(peer)
-                || (machine != null && machine.getReplica().getLeader() == peer)
                 || env.scheduler().getNowMs() - leaderOrStartTimeMs >= UNKNOWN_COORDINATOR_DELAY_MS;
     }
 

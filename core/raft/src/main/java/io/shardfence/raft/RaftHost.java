@@ -276,17 +276,22 @@ public final class RaftHost {
                 .toList();
     }
 
-    /** Returns whether a local replica names {@code node} as a member or waits for it, or did so at an earlier call. */
+    /** Returns whether a local replica names {@code node} as its leader or a member or waits for it, or did so at an earlier call. */
     public boolean isKnownMember(int node) {
         if (!knownMembers.contains(node)
                 && (host.groups.values().stream()
-                                .anyMatch(group -> group.getMembers().contains(node))
+                                .anyMatch(group -> group.getLeader() == node
+                                        || group.getMembers().contains(node))
                         || getWaitingReplicas().stream()
                                 .anyMatch(
                                         waiting -> waiting.getMissingNodesList().contains(node)))) {
             knownMembers.add(node);
         }
         return knownMembers.contains(node);
+    }
+
+    public boolean hasLeaderlessGroup() {
+        return host.groups.values().stream().anyMatch(group -> group.getLeader() == 0);
     }
 
     /** Describes the replicas that need a snapshot. Until it is complete, each counts as an empty disk. */

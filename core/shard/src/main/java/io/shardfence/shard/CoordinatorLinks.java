@@ -98,7 +98,7 @@ final class CoordinatorLinks implements Network {
         return flood.onRelay(peer, relay);
     }
 
-    private boolean isCutOff() {
+    boolean isCutOff() {
         return isExpired(leaderAcknowledgementMs);
     }
 

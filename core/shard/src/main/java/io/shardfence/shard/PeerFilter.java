@@ -14,14 +14,14 @@ import java.util.function.IntPredicate;
  */
 final class PeerFilter implements Network {
     private final Network network;
-    private final IntPredicate isGroupMember;
+    private final IntPredicate acceptsUnknownNode;
     private int maxNodeId;
     private boolean suspended;
 
-    /** {@code isGroupMember} admits the nodes that a local replica knows before the topology names them. */
-    PeerFilter(Network network, IntPredicate isGroupMember) {
+    /** {@code acceptsUnknownNode} decides on the nodes whose ids are above those of the topology. */
+    PeerFilter(Network network, IntPredicate acceptsUnknownNode) {
         this.network = network;
-        this.isGroupMember = isGroupMember;
+        this.acceptsUnknownNode = acceptsUnknownNode;
     }
 
     void setTopology(Topology topology) {
@@ -39,7 +39,7 @@ final class PeerFilter implements Network {
     }
 
     boolean acceptsMessage(int peer, Envelope message) {
-        return !isReplicaMessage(message) || (!suspended && (peer <= maxNodeId || isGroupMember.test(peer)));
+        return !isReplicaMessage(message) || (!suspended && (peer <= maxNodeId || acceptsUnknownNode.test(peer)));
     }
 
     @Override

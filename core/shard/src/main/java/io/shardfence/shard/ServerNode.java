@@ -59,6 +59,9 @@ public final class ServerNode implements Endpoint {
     /** Long enough for an acknowledgement to arrive through a relay. */
     private static final long COORDINATOR_SILENCE_TIMEOUT_MS = 4_000;
 
+    /** Longer than an election. */
+    private static final long UNKNOWN_NODE_DELAY_MS = 5_000;
+
     /** XFS refuses writes while it still reports a few free blocks. */
     private static final long MAX_UNUSABLE_FREE_BYTES = 1 << 20;
 
@@ -82,6 +85,8 @@ public final class ServerNode implements Endpoint {
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
+    /** When this server last heard the coordinator leader, or had a leader in every group. */
+    private long leaderTimeMs;
 
     /** {@code seed} has version 0 and supplies addresses until a coordinator sends the topology. */
     public ServerNode(
@@ -93,7 +98,7 @@ public final class ServerNode implements Endpoint {
             ShardRules rules,
             RaftOptions options) {
         network = directEnv.network();
-        peerFilter = new PeerFilter(network, peer -> getRaftHost().isKnownMember(peer));
+        peerFilter = new PeerFilter(network, this::acceptsUnknownNode);
         Environment env = directEnv.withNetwork(peerFilter);
         ShardDirectory directory = new ShardDirectory(seed);
         relayedClients = new RelayedClients(env.network());
@@ -127,6 +132,7 @@ public final class ServerNode implements Endpoint {
     }
 
     public void start() {
+        leaderTimeMs = server.getNowMs();
         coordinatorHeartbeatTimeMs = server.getNowMs();
         byte[] stored = raftHost.getNodeStore().get(TOPOLOGY_KEY);
         if (stored != null) {
@@ -456,7 +462,15 @@ public final class ServerNode implements Endpoint {
         return peerFilter.isSuspended() ? null : shards.find(shardId);
     }
 
+    /** A server that missed an addition may have no other source of it than the new node, whose quorum may need this one. */
+    private boolean acceptsUnknownNode(int node) {
+        return raftHost.isKnownMember(node) || server.getNowMs() - leaderTimeMs >= UNKNOWN_NODE_DELAY_MS;
+    }
+
     private void runTick() {
+        if (!coordinatorLinks.isCutOff() || !raftHost.hasLeaderlessGroup()) {
+            leaderTimeMs = server.getNowMs();
+        }
         leaderWatches.onTick(server.getNowMs(), this::leadsShard);
         long nowMs = server.getNowMs();
         shards.getAll().forEach(shard -> shard.onTick(nowMs));

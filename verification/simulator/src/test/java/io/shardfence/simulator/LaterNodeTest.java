@@ -10,6 +10,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.KnownBugs;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -161,6 +162,48 @@ class LaterNodeTest {
 
         assertThat(outdated.getTopology().getNodesCount()).isEqualTo(6);
         assertThat(outdated.getRaftHost().getWaitingReplicas()).isEmpty();
+    }
+
+    @Test
+    void serverThatMissedAnAdditionFormsAQuorumWithTheNewServerAlone() {
+        SimulatedNode outdated = servers.get(2);
+        List<SimulatedNode> others = new ArrayList<>(cluster.getAllNodes());
+        others.remove(outdated);
+        for (int peer = 1; peer <= cluster.getAllNodes().size() + 1; peer++) {
+            cluster.getNetwork().blockLink(outdated.getId(), peer);
+            cluster.getNetwork().blockLink(peer, outdated.getId());
+        }
+        replaceNodes(servers.subList(0, 1));
+        others.forEach(node -> node.getProcess().crash());
+
+        cluster.getNetwork().unblockAllLinks();
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(outdated.getTopology().getNodesCount()).isEqualTo(6);
+        assertThat(List.of(outdated, laterNodes.get(0))).anyMatch(this::servesReads);
+    }
+
+    @Test
+    void laterCoordinatorTakesOverWhileTheRestoredOnesHaveNoLeader() {
+        replaceNodes(coordinators.subList(0, 1));
+        // The discarded history gets the higher term.
+        for (int count = 0; count < 6; count++) {
+            SimulatedNode leader = cluster.findCoordinatorLeader().orElseThrow();
+            leader.getProcess().crash();
+            startNodes(List.of(leader));
+        }
+        restoreSnapshots(snapshots.keySet());
+        startNodes(snapshots.keySet());
+        startNodes(laterNodes);
+
+        coordinators.subList(0, 2).forEach(node -> node.getProcess().crash());
+        startNodes(List.of(coordinators.get(1)));
+        simulation.getScheduler().runFor(10_000);
+
+        KnownBugs.expectFailure(
+                "manual-2",
+                () -> assertThat(Topologies.listCoordinators(coordinators.get(2).getTopology()))
+                        .doesNotContain(laterNodes.get(0).getId()));
     }
 
     @Test
