@@ -4,9 +4,9 @@ Each ran once on 7d9cffe6 with seed 1, on a machine with a load of 35 to 100 on 
 
 | Result | Scenarios |
 |---|---|
-| Passed | PASSED |
+| Passed | `dead-voter`, `disks`, `membership`, `full-disk`, `shard-quorum`, `crashes`, `dense-short`, `dense-split`, `bulk`, `dense-membership`, `dense-dead-server`, `dense-damage`, `overload` |
 | Failed `liveness` only | `dense` |
-| Not run | NOTRUN |
+| Not run | `no-quorum`. CI runs `short`. |
 
 ## `dense`
 

@@ -29,9 +29,9 @@ A second model saw errors without any stall, where 0.5.0 had none: 1 to 5% of th
 - The router took the silence of a leader that waited for its confirmation for a failure. That made the outcome `UNKNOWN`.
 
 **Fix.** An attempt tells the leader how long its proof may take. It has no timeout while it waits for one, and without a confirmation its failure is definite.
-A stream keeps withheld bytes from its first proof on, so it has a probe after a stall, and its proofs by output overlap.
+A stream keeps withheld bytes from its first proof on, so it has a probe after a stall.
 
-At first, the ten checks overlapped too, and a stream without a probe failed its oldest write after 0.9 s, to have output. No write of the workload below then failed at up to 300 ms. But that [lost writes](bug-proof-2.md), so both were withdrawn.
+At first, the ten checks overlapped too, and a stream without a probe failed its oldest write after 0.9 s, to have output. No write of the workload below then failed at up to 300 ms. But that [lost writes](bug-proof-2.md), so both were withdrawn. So were [overlapping proofs by output](bug-boot-1.md), with which the figures below were measured.
 
 | Option | Why not |
 |---|---|

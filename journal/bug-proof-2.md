@@ -6,7 +6,7 @@ At round trips of 40 and 100 ms, 4 to 10 of its 10 acknowledged `SET`s were undo
 **Cause.** The ten checks of a fast stream overlapped, so they ended after three round trips and 110 ms. A sender in slow start leaves the socket empty between its flights, and needs eight round trips for 3 MB.
 
 **Fix.** The proofs that infer from the timing of the input count only disjoint intervals again, as in 0.6.0. A slow stream now needs two, because a window that restarts after idling delivers only 101 kB in the first.
-Only the proofs by output and by volume overlap, and only after a whole interval of waiting. The oldest write no longer fails early to produce output.
+The oldest write no longer fails early to produce output.
 
 | Option | Why not |
 |---|---|
@@ -18,7 +18,7 @@ Only the proofs by output and by volume overlap, and only after a whole interval
 
 **Evidence.** The script undoes nothing at 10 to 130 ms. From 160 ms it undoes two or three writes, in 0.6.0 too. By reading, only the initial window of 14 kB has then arrived when the router resumes, so no poll sees a backlog, and the network delays the rest: [wire-1](bug-wire-1.md).
 
-**One difference from 0.6.0 remains,** by reading. On a connection that already streams, output is a proof after one interval instead of one to two, so a [half-close](bug-wire-2.md) has that much less time to arrive.
+The proofs by output still overlapped at first, which was [boot-1](bug-boot-1.md).
 
 **Tests.** `CloseDetectorTest.backlogInSlowStartIsNotConfirmed` sends 4 MiB at round trips of 5 to 300 ms, with two initial windows and two growth factors. `backlogInSlowStartIsNotConfirmedAfterReadingResumes`,
 `backlogWithAConstantWindowIsNotConfirmed` and `firstProofByOutputTakesTwoIntervals` cover the rest. Each failed before the fix.

@@ -30,9 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
  *
- * <p>The first and the last infer from the timing of the input that no backlog remains, so they count only disjoint intervals:
- * a sender in TCP's slow start leaves the socket empty for most of each round trip. The others also count overlapping
- * intervals once the client streams, so that its writes wait for about one interval.
+ * <p>Only the end of an interval counts, and intervals do not overlap: a sender in TCP's slow start leaves the socket empty for
+ * most of each round trip, so more frequent checks would miss a backlog.
  *
  * <p>It is the first handler of its pipeline, so that it counts the bytes of incomplete TLS records too.
  */
@@ -64,7 +63,6 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private final List<Runnable> newWaiters = new ArrayList<>();
 
     private final ArrayDeque<PendingProof> pendingProofs = new ArrayDeque<>();
-    private final ArrayDeque<Interval> overlappingIntervals = new ArrayDeque<>();
 
     /** Begins only after its predecessor has ended. */
     private @Nullable Interval disjointInterval;
@@ -248,17 +246,13 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         caller.setProofDelayMs((int) ((FAST_STREAM_INTERVAL_COUNT + 2) * intervalMs + 10 * MIN_INTERVAL_MS));
         long checkCount = intervalMs / MIN_INTERVAL_MS;
         long delayNs = TimeUnit.MILLISECONDS.toNanos(intervalMs) / checkCount;
-        Interval interval = new Interval(start, getNowNs() + checkCount * delayNs);
         if (disjointInterval == null) {
-            disjointInterval = interval;
-        } else if (isStreaming) {
-            overlappingIntervals.add(interval);
+            disjointInterval = new Interval(start, getNowNs() + checkCount * delayNs);
         }
         Runnable awaitPoll = () -> {
             CheckStart lastPollStart = captureState();
             CheckStart disjointStart = removeEndedDisjointInterval();
-            CheckStart overlappingStart = removeEndedOverlappingIntervals();
-            monitor.runAfterNextPoll(() -> runCheck(disjointStart, overlappingStart, lastPollStart));
+            monitor.runAfterNextPoll(() -> runCheck(disjointStart, lastPollStart));
         };
         var unused = channel.eventLoop().schedule(awaitPoll, delayNs, TimeUnit.NANOSECONDS);
     }
@@ -266,36 +260,19 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     /** Returns its start, or null if it has not ended. */
     private @Nullable CheckStart removeEndedDisjointInterval() {
         Interval interval = disjointInterval;
-        if (interval == null || !hasEnded(interval)) {
+        if (interval == null || interval.endNs() - getNowNs() > 0) {
             return null;
         }
         disjointInterval = null;
         return interval.start();
     }
 
-    /** Returns the start of the latest, or null if none has ended. */
-    private @Nullable CheckStart removeEndedOverlappingIntervals() {
-        CheckStart start = null;
-        while (!overlappingIntervals.isEmpty() && hasEnded(overlappingIntervals.element())) {
-            start = overlappingIntervals.remove().start();
-        }
-        return start;
-    }
-
-    private boolean hasEnded(Interval interval) {
-        return interval.endNs() - getNowNs() <= 0;
-    }
-
-    private void runCheck(
-            @Nullable CheckStart disjointStart, @Nullable CheckStart overlappingStart, CheckStart lastPollStart) {
+    private void runCheck(@Nullable CheckStart disjointStart, CheckStart lastPollStart) {
         checkScheduled = false;
         if (caller.isProvisionallyAbandoned() && isClientReachable()) {
             recordLag();
             if (disjointStart != null) {
                 checkDisjointInterval(disjointStart, lastPollStart);
-            }
-            if (overlappingStart != null) {
-                finishProofs(proof -> isComplete(proof, overlappingStart, lastPollStart));
             }
         }
         startChecks();

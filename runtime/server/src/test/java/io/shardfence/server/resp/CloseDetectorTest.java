@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -299,6 +301,29 @@ class CloseDetectorTest {
             // The replies whose last bytes are withheld count as late.
             assertThat((writeCount - output.length() / OK.length()) * gapMs).isLessThan(maxWaitMs);
         }
+    }
+
+    /** Each further check would be another chance to fall into a gap of a backlog that hides a half-close. */
+    @Test
+    void streamWithProbesIsProvedOnlyAtTheEndOfAnInterval() {
+        connection.roundTripMs = 20;
+        long intervalMs = 3 * connection.roundTripMs + CloseDetector.MIN_INTERVAL_MS;
+        String contendedWrite = encodeCommand("SET", "contended", "v".repeat(20_000));
+        String otherWrite = encodeCommand("SET", "other", "v".repeat(20_000));
+        connection.exchangeBytes("PING\n" + contendedWrite);
+        List<Long> proofTimesMs = new ArrayList<>();
+
+        for (long timeMs = 0; timeMs < 2_000; timeMs += 5) {
+            connection.runLoop(5);
+            if (keyspace.getPendingCount() > 0) {
+                proofTimesMs.add(timeMs);
+            }
+            connection.exchangeBytes(timeMs % 200 == 0 ? contendedWrite : otherWrite);
+        }
+
+        assertThat(proofTimesMs)
+                .hasSizeGreaterThan(5)
+                .allMatch(timeMs -> (timeMs - proofTimesMs.get(0)) % intervalMs == 0);
     }
 
     @Test
