@@ -82,7 +82,7 @@ Since 0.5.0, the fixes have [cost about a tenth](../docs/benchmarks.md#one-build
 
 - The tests of seven faults of 0.3.0 do not build on it, so [their inputs](faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
-- `.ci/run` takes about 40 minutes, against an aim of 15.
+- `.ci/run` takes about 30 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.

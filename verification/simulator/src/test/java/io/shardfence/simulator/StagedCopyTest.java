@@ -220,12 +220,7 @@ class StagedCopyTest {
     /** Seed 7002308 of 0.5.0, except that the second disk fails only once the first is usable, as the limit on wrong disks requires. */
     @Test
     void committedCopySurvivesAnAbsentMemberAndOldDisksOfItsHoldersInTurn() {
-        List<FakeDisk> oldDisks =
-                recipients.stream().map(node -> node.getDisk().copy()).toList();
-        follower.getProcess().crash();
-        beginReshard();
-        waitForCommit();
-        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        List<FakeDisk> oldDisks = commitCopyWithoutFollower();
 
         for (int index = 0; index < 2; index++) {
             SimulatedNode holder = recipients.get(index);
@@ -242,12 +237,7 @@ class StagedCopyTest {
 
     @Test
     void committedCopySurvivesAnAbsentMemberAndOldDisksOfBothHoldersAtOnce() {
-        List<FakeDisk> oldDisks =
-                recipients.stream().map(node -> node.getDisk().copy()).toList();
-        follower.getProcess().crash();
-        beginReshard();
-        waitForCommit();
-        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        List<FakeDisk> oldDisks = commitCopyWithoutFollower();
 
         for (int index = 0; index < 2; index++) {
             recipients.get(index).replaceDisk(oldDisks.get(index));
@@ -467,6 +457,17 @@ class StagedCopyTest {
         simulation.waitWhile(() -> Optional.of(simulation.readJob(jobId))
                 .filter(job -> job.getState() != JobState.JOB_STATE_COMMITTED)
                 .map(String::valueOf));
+    }
+
+    /** Returns the recipients' disks from before the copy. */
+    private List<FakeDisk> commitCopyWithoutFollower() {
+        List<FakeDisk> oldDisks =
+                recipients.stream().map(node -> node.getDisk().copy()).toList();
+        follower.getProcess().crash();
+        beginReshard();
+        waitForCommit();
+        simulation.requireOutcome(Commands.createStop("stop"), OUTCOME_STATUS_OK);
+        return oldDisks;
     }
 
     private void waitForAllRows(SimulatedNode node) {
