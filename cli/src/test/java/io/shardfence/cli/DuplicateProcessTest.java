@@ -37,7 +37,7 @@ class DuplicateProcessTest {
         cluster.killNode(server.name());
         cluster.startNodesFromShell("true").expectExitCode(0);
         TestCluster.waitUntil("the first writes succeed", this::tryWrites);
-        cluster.signalNode(server.name(), "STOP");
+        cluster.pauseNode(server.name());
         PathUtils.copyDirectory(
                 cluster.getDataDirectory(server.name()),
                 Files.createDirectories(copyDirectory.resolve("data").resolve(server.name())));

@@ -31,8 +31,10 @@ class QueuedScanTest {
         beginJob(2, 64 << 10, Commands.createDrain("job", 0));
         // Each chunk grows by over 1 MiB, so its scan begins to slow writes. Some of these inserts may fail.
         insertRows(130 * CHUNK_COUNT, LARGE_VALUE_BYTES, 1);
+        int initialKeyCount = keyCount;
 
         assertSlowInsertsSucceedUntil(2);
+        assertThat(keyCount - initialKeyCount).as("slow inserts").isGreaterThanOrEqualTo(600);
     }
 
     @Test

@@ -92,6 +92,26 @@ class SegmentedLogStoreTest {
     }
 
     @Test
+    void anyFlippedBitIsReportedAsCorruptionUnlessItsPageIsCopied() throws IOException {
+        int entryCount = PAGE_BYTES / COMMIT_BYTES + 2;
+        writeEntries(LARGE_SEGMENT_BYTES, entryCount);
+        Path path = listSegments().get(0);
+        byte[] bytes = Files.readAllBytes(path);
+        int endOffset = entryCount * COMMIT_BYTES;
+        for (int offset = 0; offset < endOffset; offset += 1 + random.nextInt(offset < PAGE_BYTES ? 12 : 60)) {
+            byte[] damaged = bytes.clone();
+            damaged[offset] ^= (byte) (1 << random.nextInt(8));
+            Files.write(path, damaged);
+            if (offset < PAGE_BYTES) {
+                assertCorrupt(LARGE_SEGMENT_BYTES, "checksum mismatch");
+            } else {
+                LogRecovery.recoverIndex(directory);
+                assertThat(path).hasBinaryContent(Arrays.copyOf(bytes, endOffset));
+            }
+        }
+    }
+
+    @Test
     void truncatedNewestSegmentIsReportedAsCorruption() throws IOException {
         writeEntries(LARGE_SEGMENT_BYTES, 5);
         Path path = listSegments().get(0);
@@ -151,6 +171,22 @@ class SegmentedLogStoreTest {
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).containsOnlyKeys(1, 2, 3);
 
         removePageCopy();
+        flipBit(listSegments().get(0), 2 * COMMIT_BYTES - 1);
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEqualTo(Map.of(3, new LogEnd(1, 7)));
+
+        truncateFirstSegment(COMMIT_BYTES);
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEmpty();
+    }
+
+    @Test
+    void damageBeforeTheCopiedPageHidesTheEndOfEachLogWithoutALaterEntry() throws IOException {
+        try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+            for (int group = 1; group <= 3; group++) {
+                store.append(group, 1, 7, group < 3 ? PAYLOAD : ByteString.copyFrom(new byte[PAGE_BYTES]));
+                tasks.waitForCallback(store::sync);
+            }
+        }
+
         flipBit(listSegments().get(0), 2 * COMMIT_BYTES - 1);
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEqualTo(Map.of(3, new LogEnd(1, 7)));
 

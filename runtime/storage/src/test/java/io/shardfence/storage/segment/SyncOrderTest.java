@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
+import jdk.jfr.RecordingState;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -59,8 +61,16 @@ class SyncOrderTest {
         TaskQueue tasks = new TaskQueue();
         Path logDirectory = directory.resolve("log");
         Path recordingPath = directory.resolve("calls.jfr");
-        try (SegmentedLogStore store = new SegmentedLogStore(logDirectory, tasks);
-                Recording recording = new Recording()) {
+        Recording recording = new Recording();
+        // The recording ends on the thread that submits the callback, so it has no later call of that thread.
+        Executor executor = task -> {
+            if (recording.getState() == RecordingState.RUNNING) {
+                recording.stop();
+            }
+            tasks.execute(task);
+        };
+        try (recording;
+                SegmentedLogStore store = new SegmentedLogStore(logDirectory, executor)) {
             recording.enable(WRITE_EVENT).withoutThreshold();
             recording.enable(SYNC_EVENT).withoutThreshold();
             store.append(1, 1, 1, ByteString.EMPTY);
@@ -85,6 +95,24 @@ class SyncOrderTest {
                 .isEqualTo(3 * LARGE_COMMIT_BYTES - SyncMarker.getPageOffset(2 * LARGE_COMMIT_BYTES));
     }
 
+    /** A failed sync leaves the marker of the commit before it. */
+    @Test
+    void recoveryRewritesTheCommitThatFollowsTheMarker() throws IOException {
+        Path logDirectory = writeLargeCommits();
+        byte[] marker = Files.readAllBytes(findMarker(logDirectory));
+        Segment segment = LogRecovery.recoverIndex(logDirectory).segments.getNewest();
+        try (SegmentWriter writer = new SegmentWriter(logDirectory, segment)) {
+            writer.commitBatches(
+                    Stream.generate(() -> new Batch(segment)).limit(200).toList());
+        }
+        Files.write(findMarker(logDirectory), marker);
+        List<String> expectedCalls =
+                List.of("sync marker", "sync directory", "write 1", "sync 1", "write marker", "sync marker");
+
+        assertThat(countBytesRewrittenByRecovery(logDirectory, expectedCalls))
+                .isEqualTo(3 * LARGE_COMMIT_BYTES % SyncMarker.PAGE_BYTES + 200 * LogRecord.HEADER_BYTES);
+    }
+
     @Test
     void recoveryRewritesEveryBatchOfTheLastCommit() throws IOException {
         Path logDirectory = Files.createDirectory(directory.resolve("log"));
@@ -106,7 +134,7 @@ class SyncOrderTest {
         List<String> expectedCalls = List.of("sync marker", "sync directory", "write 1", "sync 1");
 
         assertThat(countBytesRewrittenByRecovery(writeLargeCommits(), expectedCalls))
-                .isBetween(1L, (long) SyncMarker.PAGE_BYTES);
+                .isEqualTo(3 * LARGE_COMMIT_BYTES % SyncMarker.PAGE_BYTES);
     }
 
     private Path writeLargeCommits() {
@@ -124,8 +152,12 @@ class SyncOrderTest {
 
     /** Nothing then shows that the last commit was synced. */
     private static void emptyMarker(Path logDirectory) throws IOException {
+        Files.write(findMarker(logDirectory), new byte[0]);
+    }
+
+    private static Path findMarker(Path logDirectory) throws IOException {
         try (DirectoryStream<Path> markers = Files.newDirectoryStream(logDirectory, "*.synced")) {
-            Files.write(markers.iterator().next(), new byte[0]);
+            return markers.iterator().next();
         }
     }
 
