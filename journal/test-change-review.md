@@ -273,14 +273,14 @@ without relying on the reviews above. It also read the additions to the other ex
 
 ## Since 0.6.0
 
-**Method.** A model that wrote none of the changes read the diff of all 15 tests, fixtures, simulator files and models that lost lines between 7d9cffe6 and 94224c9a, and the later edits of those added in that range.
+**Method.** A model that wrote none of the changes read the diff of all 16 tests, fixtures, simulator files and models that lost lines between 7d9cffe6 and 495055c4, and the later edits of those added in that range.
 It also read the restorations of the previous section, all of which only add conditions. Its own restorations have had no second review.
 
 **Result.** No seed was dropped. Two checks of the log had become weaker, and are restored. One deleted test fails if it is restored.
 
 | Change | Verdict |
 |---|---|
-| `truncationBeyondALaggingSyncMarker…` is deleted | **Follows a weaker product.** No marker lags now, but one of 0.6.0 can, and its file size is ignored. So the first start after an upgrade misses a truncation that followed a power failure, and takes it for an old disk. The restored test failed, and is not kept. |
+| `truncationBeyondALaggingSyncMarker…` is deleted | **Follows a weaker product.** No marker lags now, but one of 0.6.0 can, and its file size is ignored. So the first start after an upgrade misses a truncation that followed a power failure, and takes it for an old disk. The restored test failed, and is not kept. The changelog has an upgrade step for it. |
 | Four tests of flipped bits first remove the marker's page copy | **Weaker, and restored.** They tested only a marker that no start leaves. A planted bug that ignores later batches beside a page copy now fails one new case, and none of the earlier log tests that were run. |
 | The two tests of the rewrite at a start empty the marker | **Weaker, and restored.** A failed sync leaves a valid one. A planted bug that then rewrites only the last page likewise fails only the new case. |
 | The test of [torn-1](bug-torn-1.md) no longer sets the marker back | **A valid correction,** if the marker is synced before the callback. That test now ends its recording when the callback is submitted. |
@@ -292,6 +292,5 @@ It also read the restorations of the previous section, all of which only add con
 | `CloseDetectorTest` allows a stream six round trips instead of three, and drops `streamAfterALagLosesOnlyItsFirstWrite` | **Weaker, and stays so.** Both were added after 0.6.0, for a gain that [undid writes](bug-proof-2.md). No case of 0.6.0 changed. |
 
 **Promises.** None of the numbered ones changed. The known issues gain rows, of which proof-1 has a delay that 0.5.0 lacked. A write that awaits its proof may now delay others of its key by 1.2 s.
-A [half-close](bug-proof-2.md) has less time to arrive than in 0.6.0, though none was promised.
 
 **Load.** The new tests on real processes passed once on two cores of a busy machine. The 5 s of `MetricsTest` are the shortest real timeout among them.
