@@ -2,6 +2,7 @@ package io.shardfence.coordinator.leader;
 
 import io.shardfence.coordinator.state.ActiveJob;
 import io.shardfence.coordinator.state.ChunkMap;
+import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.PlacementRules;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Topologies;
@@ -36,6 +37,9 @@ final class ChunkRepair {
 
     private final Map<Integer, Shedding> sheddingByServer = new LinkedHashMap<>();
     private List<PlacementRules.Rule> checkedRules = List.of();
+    /** The balancer's copies to a shard outside their rule, which began while a drain left that rule no active shard. */
+    private List<Copy> violatingCopies = List.of();
+
     private long checkedTopologyVersion;
     private int remainingChunkCount;
 
@@ -205,14 +209,19 @@ final class ChunkRepair {
         return best;
     }
 
-    /** Only a drain puts a chunk outside its rule, and its beginning and its end change the topology's version. */
+    /** Only a move that began during a drain puts a chunk outside its rule, and a drain's end changes the topology's version. */
     private Map<PlacementRules.Rule, IntList> findViolations() {
         List<PlacementRules.Rule> rules =
                 List.copyOf(context.state().placementRules.getRules());
         long topologyVersion = context.state().getTopology().getVersion();
-        if (topologyVersion != checkedTopologyVersion || !rules.equals(checkedRules)) {
+        if (topologyVersion != checkedTopologyVersion
+                || !rules.equals(checkedRules)
+                || violatingCopies.stream().anyMatch(this::hasArrived)) {
             checkedTopologyVersion = topologyVersion;
             checkedRules = rules;
+            violatingCopies = context.state().copies.getAll().stream()
+                    .filter(this::willViolateRule)
+                    .toList();
             violatorsByRule.clear();
             rules.stream()
                     .filter(rule -> !getActiveShards(rule).isEmpty())
@@ -222,6 +231,18 @@ final class ChunkRepair {
                 donor -> !context.state().map.ownsAnyChunk(donor, ChunkSpace.createRange(rule.start(), rule.end()))));
         violatorsByRule.values().removeIf(IntList::isEmpty);
         return violatorsByRule;
+    }
+
+    private boolean willViolateRule(Copy copy) {
+        PlacementRules.Rule rule = context.state().placementRules.findRule(copy.getStartChunk());
+        return copy.getJob().isEmpty()
+                && rule != null
+                && !rule.shards().contains(copy.getRecipient())
+                && !hasArrived(copy);
+    }
+
+    private boolean hasArrived(Copy copy) {
+        return context.state().getOwner(copy.getStartChunk()) == copy.getRecipient();
     }
 
     private IntList listOwnersOutside(PlacementRules.Rule rule) {

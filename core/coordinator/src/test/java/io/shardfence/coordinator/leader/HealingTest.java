@@ -105,6 +105,42 @@ class HealingTest {
     }
 
     @Test
+    void chunkReturnsToItsRuleAfterAMoveThatOutlastedTheDrain() {
+        CoordinatorCluster cluster =
+                new CoordinatorCluster(Specs.createSpec(3, 20, 20, 20, 20).setMaxConcurrentMoves(1));
+        cluster.runSuccessfully(Commands.createReshard("pin", "0%..50%", 0));
+        cluster.releaseInitialHold();
+        cluster.waitUntilBalanced();
+        cluster.runSuccessfully(Commands.createDrain("drain", 0));
+        cluster.waitUntil(() -> cluster.getView().getChunkCount(0) < 40);
+        cluster.shards.catchesUp = false;
+        cluster.shards.awaitsCredit = true;
+        cluster.runSuccessfully(
+                Commands.createSettingsUpdate("moves", Settings.newBuilder().setMaxConcurrentMoves(250)));
+        int chunk = IntStream.range(0, 40)
+                .filter(index -> cluster.getView().getOwner(index) != 0)
+                .findFirst()
+                .orElseThrow();
+        int owner = cluster.getView().getOwner(chunk);
+        int hottestChunk = IntStream.range(40, 80)
+                .filter(index -> cluster.getView().getOwner(index) == owner)
+                .findFirst()
+                .orElseThrow();
+        cluster.shards.operationRatesByChunk.put(hottestChunk, 20_000L);
+        cluster.shards.operationRatesByChunk.put(chunk, 15_000L);
+        cluster.waitUntil(() -> cluster.shards.getOutgoingCopies(owner).stream()
+                .anyMatch(copy -> copy.getRangesList().stream().anyMatch(range -> range.getStart() == chunk)));
+        cluster.runSuccessfully(Commands.createAbort("abort", "drain"));
+        cluster.getStatus();
+
+        cluster.shards.operationRatesByChunk.clear();
+        cluster.shards.catchesUp = true;
+        cluster.waitUntilBalanced();
+
+        assertThat(IntStream.range(0, 40).map(cluster.getView()::getOwner)).containsOnly(0);
+    }
+
+    @Test
     void dryRunOfADrainNamesItsRuleAndTheRetiredShardIsNoProblem() {
         CoordinatorCluster cluster = new CoordinatorCluster(20, 20, 20);
         cluster.runSuccessfully(Commands.createReshard("pin", "0%..75%", 1, 2));
