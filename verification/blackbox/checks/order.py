@@ -15,15 +15,19 @@ from blackbox.record import Operation, Record
 Register = tuple[str | None, frozenset[int]]
 
 
-def explain_result(operation: Operation, register: Register, unknown_writes: dict[int, Operation]) -> Register | None:
-    """Returns the register after `operation`, if one of `unknown_writes` just before it gives its recorded result."""
+def explain_result(
+    operation: Operation, register: Register, unknown_writes: dict[int, Operation], read_values: set[str | bool | None]
+) -> Register | None:
+    """Returns the register after `operation`, if one of `unknown_writes` just before it gives its recorded result.
+
+    A DEL does not show which SET it removed. A SET in `read_values` is left to its GET, and the others are interchangeable.
+    """
     _, applied = register
     for index, write in unknown_writes.items():
         result, value = apply_operation(operation, write.value)
-        if index not in applied and result == operation.result:
-            # A DEL does not show which SET it removed, so that SET stays available.
-            is_identified = operation.kind == "get" or write.value is None
-            return value, applied | {index} if is_identified else applied
+        is_reserved = operation.kind != "get" and write.value is not None and write.value in read_values
+        if index not in applied and result == operation.result and not is_reserved:
+            return value, applied | {index}
     return None
 
 
@@ -35,6 +39,7 @@ def find_unordered_operations(operations: list[Operation]) -> list[Operation]:
             sequences[operation.client].append(operation)
     unknown_writes = [each for each in operations if each.status == "unknown" and each.kind != "get"]
     unknown_writes.sort(key=lambda each: each.begin_s)
+    read_values = {each.result for each in operations if each.status == "ok" and each.kind == "get"}
     stack: list[tuple[tuple[int, ...], Register]] = [((0,) * len(sequences), (None, frozenset()))]
     visited, longest_length, blocked = set(stack), -1, []
     while stack:
@@ -57,7 +62,7 @@ def find_unordered_operations(operations: list[Operation]) -> list[Operation]:
             result, value = apply_operation(operation, register[0])
             if result != operation.result:
                 begun = {index: each for index, each in enumerate(unknown_writes) if each.begin_s <= deadline_s}
-                if explained := explain_result(operation, register, begun):
+                if explained := explain_result(operation, register, begun, read_values):
                     successors.append((next_offsets, explained))
             elif operation.kind == "get":
                 successors = [(next_offsets, register)]  # A matching read excludes no order, so it needs no branch.

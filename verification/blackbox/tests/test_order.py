@@ -66,14 +66,18 @@ class OrderTest(unittest.TestCase):
         self.assertFalse(find_unordered_operations(writes + reads[1:]))
         self.assertTrue(find_unordered_operations(writes + reads))
 
+    def test_rejects_two_removals_of_one_unknown_write(self) -> None:
+        deletes = [Operation("delete", "key", None, time_s, time_s, result=True, client="reader") for time_s in (1, 2)]
+        writes = [create_set(value, "unknown") for value in "ab"]
+        self.assertFalse(find_unordered_operations(writes + deletes))
+        self.assertTrue(find_unordered_operations(writes[:1] + deletes))
+        self.assertTrue(find_unordered_operations([*writes, *deletes, create_get("a", 3)]))
+
     def test_agrees_with_exhaustive_search(self) -> None:
         generator, verdicts = random.Random(1), set()
         for _ in range(1000):
             operations = create_random_history(generator)
             expected = any(map(is_valid_order, itertools.permutations(enumerate(operations))))
-            outcomes = {(each.kind, each.status, each.result) for each in operations}
-            # The check may accept more only where a DEL can have removed a SET with an unknown outcome.
-            if expected or not {("set", "unknown", True), ("delete", "ok", True)} <= outcomes:
-                self.assertEqual(not find_unordered_operations(operations), expected, operations)
-                verdicts.add(expected)
+            self.assertEqual(not find_unordered_operations(operations), expected, operations)
+            verdicts.add(expected)
         self.assertEqual(verdicts, {False, True})

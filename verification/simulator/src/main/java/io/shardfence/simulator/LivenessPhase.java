@@ -336,11 +336,16 @@ final class LivenessPhase {
     /** The write has no effect on a row that exists, so it cannot hide a lost write from the final reads. */
     private void checkWrites() {
         simulation.runOperations(OperationType.SET_IF_ABSENT, simulation.getAllKeys()).stream()
-                .filter(result -> result.isFailure() && result.status() != DataResult.Status.UNKNOWN)
+                .filter(result -> result.isFailure() && !isForgotten(result))
                 .findFirst()
                 .ifPresent(result -> {
                     throw new Violation("Liveness", "a write failed: " + result.reason());
                 });
+    }
+
+    /** Many shapes let a shard keep only one or two sessions, so it may evict the record that a retry needs. */
+    private static boolean isForgotten(DataResult result) {
+        return result.status() == DataResult.Status.UNKNOWN && result.reason().contains("can no longer tell");
     }
 
     private void requireDefiniteOutcome(Command command) {
