@@ -15,3 +15,17 @@ Not tried: an index of the stored changes by their number. It would also survive
 or if more than 8,192 keys change during it.
 
 **Test.** `ShardReplicaTest.newLeaderSendsTheLastChangesWithoutAPassOverAllChangedKeys`.
+
+## Leaders that keep restarting
+
+This part is open. A restart empties the cache, so the passes repeat until one ends under a replica that has run since it began.
+
+**How it showed.** The same script, with `kill -9` and a restart of the donor's leader as soon as the cluster was healthy again, every 10 s on a busy machine. All bytes were sent after 30 s.
+The reshard committed after 164 s and 16 restarts. Writes and stops are not affected.
+
+| Attempt | Result |
+|---|---|
+| Pages of up to 4 MiB for a pass that skips most keys | It committed after 155 s and 12 restarts, so it was dropped. Each was run once. |
+| Generations of changed keys, so that a later pass reads only the newer ones | Built for 0.6.0, and dropped after [a simulation](suspicions-coordinator.md) that was too small to show the fault. It should fix it, but changes the stored copies and needs a new entry in the log. There was no time to test that upgrade for 0.6.1. |
+
+**Expected to fail.** `CopySenderTest.restartedLeaderSendsTheLastChangeWithoutAPassOverAllChangedKeys`.

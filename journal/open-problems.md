@@ -8,7 +8,6 @@ The figures are those of 0.5.0.
 | Id | Fault |
 |---|---|
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
-| Copies | By reading: stalls-5 remains if the donor's leaders keep restarting. A simulation of that committed. |
 
 ## Faults
 
@@ -27,7 +26,7 @@ The figures are those of 0.5.0.
 | Store | A long reader pins other ranges too if its changed rows do not fit twice. Opening a rebuilt replica scans metadata on the event loop. An ingestion waits for a compaction. Some aborts are followed by 300 MiB of compaction. |
 | Splits | Splitting 1.8 million chunks blocks the coordinator for 0.15 to 0.5 s. The mean chunk stays between 48 and 96 MiB. The reads that measure the halves go on under a hold. |
 | Backup | One write took 400 ms during `backup --output` at 400 shards; the cause is unknown. |
-| Placement | Retired shards keep their empty replicas. A drain still follows its rule. Shards on the same servers still exchange chunks. |
+| Placement | Retired shards keep their empty replicas. Shards on the same servers still exchange chunks. |
 | Page | Only the latest 100 to 200 ended jobs are listed. |
 
 ## Missed targets

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
@@ -126,6 +127,26 @@ class CopySenderTest {
 
         server.scheduler.waitUntil(() -> !batches.isEmpty(), 10_000);
         assertThat(batches.get(0).getRowsCount()).isEqualTo(10);
+    }
+
+    /** A pass that outlasts the leader's process is followed by another. See journal/bug-stalls-5.md. */
+    @Test
+    void restartedLeaderSendsTheLastChangeWithoutAPassOverAllChangedKeys() {
+        startSender(MovePhase.MOVE_PHASE_COPY);
+        donor.writeRows(CHANGED_KEY_COUNT, "");
+        donor.state.releaseChangeCaches();
+        donor.state.updateChangeCaches(server.context.copyScheduler().getRecentChangesBudget());
+        CopyCursor from = CopyCursor.newBuilder()
+                .setScanComplete(true)
+                .setChangeCount(CHANGED_KEY_COUNT - 1)
+                .build();
+        List<CopyBatch> batches = new ArrayList<>();
+
+        donor.createSource(1).buildBatch(from, 256 << 10, batches::add);
+
+        server.scheduler.waitUntil(() -> !batches.isEmpty(), 10_000);
+        long changeCount = batches.get(0).getTo().getChangeCount();
+        KnownBugs.expectFailure("stalls-5", () -> assertThat(changeCount).isEqualTo(CHANGED_KEY_COUNT));
     }
 
     @ParameterizedTest
