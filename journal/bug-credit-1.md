@@ -1,4 +1,4 @@
-# credit-1: inserts fail beside a drain under a low server rate
+# credit-1: inserts fail beside a drain under a low server rate (open)
 
 **Found by** a model that reran the script of another bug, without any fault.
 
@@ -6,30 +6,38 @@
 In 420 s, 540,833 writes were acknowledged and 4,167 failed. A pipeline waits for its slowest write, so the clients fell from 20,000 to 700 writes a second.
 In a shorter run, each of 82 failures was `UNAVAILABLE shard 0 slows the writes to this chunk, ...`. Such a write is not applied, and can be retried.
 
-**Cause.** The [credit of a scan](bug-ledger-1.md) begins when its chunk has grown by 1 MiB, and grants three quarters of what that copy sends. A copy builds one file at a time,
-so several scans share the server's files. One that gets a file now and then did not count as queued for up to 32 s, and earned next to nothing.
+**Cause.** The [credit of a scan](bug-ledger-1.md) begins when its chunk has grown by 1 MiB, and grants three quarters of what that copy sends. [The manual](../docs/copies.md#changes-and-hot-rows)
+describes that, and the error. But the scheduler serves the oldest copy first. A younger one that gets a file now and then does not count as queued for up to 32 s, and earns next to nothing.
 One sent 7 kB in 24 s. So writes fail although they are far below the server rate, and although slowing them does not help the copy that is sending.
 
-**Fix.** The copy for which writes wait gets the rate. Other scans leave their turns to the oldest scan that slows writes, count as queued at once, and so slow none.
-Under a server rate, scans that have doubled also wait for a copy that is catching up. [The manual](../docs/copies.md#changes-and-hot-rows) has the rules.
-Each copy's writes stay within three quarters of its own batches while it is first, so it ends, and then the next one is first. A copy that fails, or that its job throttles, holds up no other.
+**Attempt.** A scan slowed no write while an older copy of its shard was scanning for the same recipient, unless its job's throttle was closed.
 
-**A second cause.** A pass over the stored changed keys read only as many keys as fit into one batch: six of 1 KiB at this rate. Most had been sent, so most requests carried two cursors and at most one row,
-and earned no credit. The script's clients fell from 7,500 to 1,400 writes a second, and 46 more writes failed. The page now grows with the share of the keys that the pass skips, up to 256 KiB.
-
-| Tried | Result |
-|---|---|
-| A scan slows no write while an older one of its shard scans for the same recipient | The script still had 47 failures in 100 s, all on the oldest scan, which had only a share of the rate. A throttled older scan would have exempted all others. |
-| Only a catch-up that has used up its credit preempts scans | 22 failures in 50 s. A catch-up with credit left took three quarters of the rate from a scan that slowed writes. |
-| A copy that has used up its credit gets every second turn | No test showed a gain, because catch-ups already share the window. Dropped. |
-| One credit for the whole server | Not built. By calculation the script's clients would be limited to the server rate divided by the number of slowed scans. |
-
-| Run, once each | 0.6.0 | With the first fix |
+| Run, once each | Without the attempt | With it |
 |---|---|---|
-| The script, 420 s at 300 times the server rate | 552,044 acknowledged, 3,956 failed | 2,329,455 acknowledged, 48 failed |
-| Eight simulated drains, with inserts at a sixth to a third of the rate | 11 to 486 failed in each | None failed |
+| `QueuedScanTest`: 600 inserts at a sixth of the server rate | 12 failed | None failed |
+| The script | 82 of 278,000 failed in 35 s | 47 of 639,500 failed in 100 s, all on the oldest scan |
+| A simulated drain of 8 chunks beside inserts at three times the server rate | 847 of 24,560 failed; ended after 1,220 s | The same |
 
-**Cost.** More writes are admitted, so jobs have more to copy. Those drains took 1 to 48% longer. With a first version of the fix, one beside inserts at three times the rate took 1,248 s instead of 677.
-As before, a queued scan's chunks grow without a limit, so a drain's duration grows quickly once all inserts together exceed the server rate. Writes to one chunk above the rate still fail.
+`JobLivenessTest` and `StagedCopyTest` passed with it. No random seeds were run. It was not adopted, for two reasons:
 
-**Tests.** `QueuedScanTest`, and `CopySenderTest.sparsePassSkipsMoreKeysThanFitIntoABatch`.
+- It does not end the failures. A write that exceeds the credit of the oldest scan until its timeout must either fail or be admitted, and admitting it lets inserts [outrun the scan](bug-outrun-scan.md).
+- By reading, it weakens promise 8. An older scan that is throttled by another job, or whose files keep failing, would exempt every younger scan for as long as it lasts.
+
+**Second attempt, undone.** In a5db6a5a the other scans left their turns to the oldest scan that slows writes, and to copies that were catching up, and slowed no write meanwhile.
+A model that tested it found window-1: beside eight inserters at twice the server rate, each waiting chunk grew for as long as all earlier ones took. Retryable errors are the lesser fault.
+
+| Run | 0.6.0 | With preemption | With none while such writes exceed half of the sent bytes |
+|---|---|---|---|
+| The script, once | 552,044 acknowledged and 3,956 failed in 420 s | All 2.4 million in 194 s, with the fix below | Not run |
+| Eight simulated drains, with inserts at a sixth to a third of the rate | 11 to 486 failed in each | None failed, and they took 1 to 48% longer | None failed in `QueuedScanTest` |
+| The drain of window-1 | 62 to 82 s, four runs | Not ended after 100 and 190 s | Not ended after 100 s, twice, and 160 s, twice |
+
+The last column's rule was meant to restore the behavior of 0.6.0 under such a load. It cut a simulated drain from 165 to 94 s. Why it failed on real processes is unknown.
+One credit that the scans of a server share was not built. It would bound their growth, and limit the script's clients to the server rate.
+
+**A second cause, fixed.** A pass over the stored changed keys read only as many keys as fit into one batch: six of 1 KiB at this rate. Most had been sent, so most requests carried two cursors and at most one row,
+and earned no credit. The page now grows with the share of the keys that the pass skips, up to 256 KiB. `CopySenderTest.sparsePassSkipsMoreKeysThanFitIntoABatch` shows it.
+
+**Workaround.** Raise `--server-rate`, or retry the writes.
+
+**Test.** `QueuedScanTest.insertsFarBelowTheServerRateSucceed` expects the failure, and requires that every failed insert is `UNAVAILABLE` and names the rate.

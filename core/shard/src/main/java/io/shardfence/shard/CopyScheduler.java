@@ -38,8 +38,6 @@ final class CopyScheduler {
     private final TreeSet<CopySender> rowQueue = new TreeSet<>(Comparator.comparingLong(CopySender::getCopyId));
     /** Copies that have caught up never finish by themselves, so they alternate with the others, in order of arrival. */
     private final Set<CopySender> caughtUpQueue = new LinkedHashSet<>();
-    /** The scans that slow writes, and the copies that are catching up under a server rate. */
-    private final Set<CopySender> priorityCopies = new LinkedHashSet<>();
     /** The recipient of each table file in progress. */
     private final List<Integer> tableRecipients = new ArrayList<>();
 
@@ -98,36 +96,6 @@ final class CopyScheduler {
         tableQueue.remove(sender);
         rowQueue.remove(sender);
         caughtUpQueue.remove(sender);
-    }
-
-    void setPriority(CopySender sender, boolean hasPriority) {
-        if (hasPriority) {
-            priorityCopies.add(sender);
-        } else {
-            priorityCopies.remove(sender);
-        }
-    }
-
-    /**
-     * Returns whether {@code scan} must leave its turns to other copies, because writes that are limited to a fraction of what their
-     * copy sends would fail if it had only a small share of the rate. Copies that their jobs' throttles keep within half of the
-     * server rate preempt nothing.
-     */
-    boolean isPreempted(CopySender scan) {
-        long spareBytesPerSecond = pacer.getRateLimit() / 2;
-        for (CopySender other : priorityCopies) {
-            boolean sharesRate = pacer.hasRateLimit() || other.getRecipient() == scan.getRecipient();
-            boolean goesFirst = other.isScanComplete()
-                    ? scan.hasDoubled()
-                    : !priorityCopies.contains(scan) || other.getCopyId() < scan.getCopyId();
-            if (sharesRate && goesFirst) {
-                if (other.getMaxBytesPerSecond() > spareBytesPerSecond) {
-                    return true;
-                }
-                spareBytesPerSecond -= other.getMaxBytesPerSecond();
-            }
-        }
-        return false;
     }
 
     /** Returns the task that releases the reservation. */

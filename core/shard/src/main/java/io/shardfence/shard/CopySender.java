@@ -174,20 +174,6 @@ final class CopySender {
         return copy.sendsChanges() && caughtUpMoveId == copy.getMoveId();
     }
 
-    boolean isScanComplete() {
-        return acceptedCursor.getScanComplete();
-    }
-
-    boolean hasDoubled() {
-        return scanCredit.hasDoubled();
-    }
-
-    /** Returns this copy's share of its job's throttle, or Long.MAX_VALUE. */
-    long getMaxBytesPerSecond() {
-        long bytesPerSecond = copy.getDirective().getBytesPerSecond();
-        return bytesPerSecond == 0 ? Long.MAX_VALUE : bytesPerSecond;
-    }
-
     /** Adds what only the donor's leader knows. */
     void describeProgress(CopyReport.Builder line) {
         CopyWaitReason reason = getWaitReason();
@@ -270,7 +256,6 @@ final class CopySender {
             // Duplicates and refused writes have used the credit, and no batch will follow that earns it back.
             writeCredit.resetBalance();
         }
-        updatePriority();
         if (!canSend()) {
             return;
         }
@@ -332,21 +317,6 @@ final class CopySender {
 
     void close() {
         discardInFlight();
-        server.copyScheduler().setPriority(this, false);
-    }
-
-    /** Without a server rate, a copy that has exhausted its credit is urgent, so it needs no priority to catch up. */
-    private void updatePriority() {
-        boolean needsPriority = isScanComplete()
-                ? server.pacer().hasRateLimit()
-                        && getState() == State.CATCHING_UP
-                        && !isCaughtUp()
-                        && !source.isComplete(acceptedCursor)
-                : isScanOutrun();
-        server.copyScheduler().setPriority(this, needsPriority && isRecipientWorking() && !isFailing());
-        if (!isScanComplete() && server.copyScheduler().isPreempted(this)) {
-            scanCredit.onPreemption();
-        }
     }
 
     private void checkOverdraft() {
@@ -478,15 +448,11 @@ final class CopySender {
 
     private boolean hasBatchDue() {
         return switch (getState()) {
-            case SCANNING_ROWS -> canScan();
-            case SCANNING_TABLES -> canScan() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
+            case SCANNING_ROWS -> isThrottleOpen();
+            case SCANNING_TABLES -> isThrottleOpen() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
             case CATCHING_UP -> hasChangesDue() && isThrottleOpen();
             default -> false;
         };
-    }
-
-    private boolean canScan() {
-        return isThrottleOpen() && !server.copyScheduler().isPreempted(this);
     }
 
     private boolean hasChangesDue() {

@@ -24,8 +24,6 @@ final class ScanCredit {
     private long batchIntervalMs;
     private long lastBatchMs;
     private long lastReleaseMs;
-    /** The scan has had to leave its turns to another copy since its last batch. */
-    private boolean isPreempted;
 
     ScanCredit(Copy copy, long nowMs) {
         this.copy = copy;
@@ -37,20 +35,14 @@ final class ScanCredit {
     }
 
     boolean isIdle(long nowMs) {
-        return isPreempted || nowMs - lastBatchMs >= IDLE_TIMEOUT_MS + 2 * batchIntervalMs;
-    }
-
-    void onPreemption() {
-        isPreempted = true;
+        return nowMs - lastBatchMs >= IDLE_TIMEOUT_MS + 2 * batchIntervalMs;
     }
 
     void onBatchAccepted(long rowByteCount, long nowMs) {
         releaseCredit(nowMs);
         unreleasedBytes += (long) (WriteCredit.WRITE_FRACTION * rowByteCount);
-        long intervalMs = isPreempted ? 0 : nowMs - lastBatchMs;
-        batchIntervalMs = Math.min(
-                MAX_BATCH_INTERVAL_MS, Math.max(intervalMs, (long) (INTERVAL_DECAY * (double) batchIntervalMs)));
-        isPreempted = false;
+        batchIntervalMs = Math.min(MAX_BATCH_INTERVAL_MS, Math.max(nowMs - lastBatchMs, (long)
+                (INTERVAL_DECAY * (double) batchIntervalMs)));
         lastBatchMs = nowMs;
     }
 
