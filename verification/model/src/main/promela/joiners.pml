@@ -1,6 +1,6 @@
 /*
  * A server that is added, and keeps its disk while the coordinators lose the addition. In a restore of volumes the other
- * servers lose it too. One of them stands for all. A later `node add` assigns the same id again.
+ * servers lose it too. A later `node add` assigns the same id again.
  */
 
 #include "checks.pml"
@@ -23,7 +23,12 @@ mtype = {
 #define ADDED 1
 #define READDED 2
 
-byte leader = FIRST, member = FIRST, restartCount;
+#define MEMBER_COUNT 7
+
+byte leader = FIRST, members[MEMBER_COUNT], restartCount;
+/* Since the loss, the leader has had a heartbeat of this server without a lost placement. */
+bool isWitness[MEMBER_COUNT];
+byte witnessCount;
 bool hasJoined, hasLostEntries, isRolledBack, isSuspended, wasSuspended;
 
 #define ACTION(guard, effect) d_step { (guard) -> effect }
@@ -39,7 +44,11 @@ inline LoseEntries() {
   printf("STEP LoseEntries\n");
   hasLostEntries = true;
   leader = FIRST;
-  member = (restoresServers -> FIRST : member)
+  byte index;
+  for (index : 0 .. MEMBER_COUNT - 1) {
+    members[index] = (restoresServers -> FIRST : members[index])
+  }
+  index = 0
 }
 
 inline AssignIdAgain() {
@@ -48,17 +57,23 @@ inline AssignIdAgain() {
   leader = READDED
 }
 
-inline ApplyTopology() {
-  printf("STEP ApplyTopology\n");
-  member = leader
+inline ApplyTopology(server) {
+  printf("STEP ApplyTopology server=%d\n", server);
+  members[server] = leader
 }
 
 /* ---- RollbackDetector ---- */
 
-inline ReceiveMemberHeartbeat() {
-  printf("STEP ReceiveMemberHeartbeat\n");
-  isRolledBack = isRolledBack || (member == ADDED && leader != ADDED);
-  check(LossIsDetected, !hasLostEntries || member != ADDED || isRolledBack)
+inline ReceiveMemberHeartbeat(server) {
+  printf("STEP ReceiveMemberHeartbeat server=%d\n", server);
+  isRolledBack = isRolledBack || (members[server] == ADDED && leader != ADDED);
+  if
+  :: hasLostEntries && members[server] != ADDED && !isWitness[server] ->
+     isWitness[server] = true;
+     witnessCount++
+  :: else
+  fi;
+  check(LossIsDetected, !hasLostEntries || members[server] != ADDED || isRolledBack)
 }
 
 #define isNoMember \
@@ -69,7 +84,7 @@ inline ReceiveJoinerHeartbeat() {
   if
   :: isSuspended -> isSuspended = leader != ADDED && !isRolledBack
   :: !isSuspended && isNoMember && !isRolledBack ->
-     isSuspended = member != ADDED;
+     isSuspended = 2 * witnessCount > MEMBER_COUNT;
      wasSuspended = wasSuspended || isSuspended
   :: else -> isRolledBack = isRolledBack || leader != ADDED
   fi;
@@ -79,10 +94,10 @@ inline ReceiveJoinerHeartbeat() {
 
 /* ---- PeerFilter, while the member hears the coordinator leader or its groups have leaders ---- */
 
-inline ReceiveJoinerAppend() {
-  printf("STEP ReceiveJoinerAppend\n");
+inline ReceiveJoinerAppend(server) {
+  printf("STEP ReceiveJoinerAppend server=%d\n", server);
   /* With a reused id the server relies on the suspension. See journal/bug-manual-1.md. */
-  check(DiscardedLogIsNotFollowed, !isRestored || (member == READDED && !wasSuspended))
+  check(DiscardedLogIsNotFollowed, !isRestored || (members[server] == READDED && !wasSuspended))
 }
 
 inline RestartJoiner() {
@@ -91,15 +106,24 @@ inline RestartJoiner() {
   isSuspended = isSuspended && !HAS_RACE(suspension_is_volatile)
 }
 
+#define MEMBER_ACTIONS(server) \
+  :: ACTION(members[server] == FIRST, ApplyTopology(server)) \
+  :: ACTION(true, ReceiveMemberHeartbeat(server)) \
+  :: ACTION(hasJoined && !isSuspended && (members[server] != FIRST || HAS_RACE(unknown_node_replicates)), ReceiveJoinerAppend(server))
+
 proctype Cluster() {
   do
   :: ACTION(!hasJoined, AddNode())
   :: ACTION(hasJoined && !hasLostEntries, LoseEntries())
   :: ACTION(isRestored && leader == FIRST && !isRolledBack, AssignIdAgain())
-  :: ACTION(member == FIRST, ApplyTopology())
-  :: ACTION(true, ReceiveMemberHeartbeat())
+  MEMBER_ACTIONS(0)
+  MEMBER_ACTIONS(1)
+  MEMBER_ACTIONS(2)
+  MEMBER_ACTIONS(3)
+  MEMBER_ACTIONS(4)
+  MEMBER_ACTIONS(5)
+  MEMBER_ACTIONS(6)
   :: ACTION(hasJoined, ReceiveJoinerHeartbeat())
-  :: ACTION(hasJoined && !isSuspended && (member != FIRST || HAS_RACE(unknown_node_replicates)), ReceiveJoinerAppend())
   :: ACTION(hasJoined && restartCount < MAX_RESTARTS, RestartJoiner())
   od
 }
