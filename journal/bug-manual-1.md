@@ -45,3 +45,5 @@ Hence the server's 5 s, at the price that a restored server without any leader f
 leader only warns. Three fields in heartbeats, 13 bytes in the topology for each node that was ever added, and one key in a suspended server's store.
 
 **Tests.** `LaterNodeTest`, `joiners.pml`.
+
+**The model** first had one member for all, and 20 states, below the 1,000 that `ModelCommandTest` requires of every search. It now has seven members, and the majority that a suspension needs.

@@ -25,3 +25,5 @@ The check of `damaged/` now runs `ManifestCheck` too. By reading, it would other
 By reading, a failed write of the manifest in the instant between an ingestion and its marker, followed by a crash before the next manifest, could cause a false report.
 
 **Test.** `ManifestMarkerTest`. Both cases of `lostIngestionRecordIsCorruptionAndDeletesNoTableFile` fail without the check.
+
+**Cost with one replica.** The whole server exits, so its intact shards cannot be read or salvaged either. A tester salvaged one after deleting `state/manifest.synced`. That start deletes the moved file, so do it on a copy of the directory.

@@ -42,3 +42,5 @@ If RocksDB opens an older state instead, the log replays the lost flushes, or th
 
 **Changed tests.** Four tests flipped a bit in a log of less than one page, which is now repaired, so they first remove the copy. `truncationBeyondALaggingSyncMarkerIsReportedAsCorruption` and the earlier form of this bug's test
 set the marker back behind an acknowledged commit, which no crash does now. The former is deleted. The two tests of the rewrite at a start now empty the marker, and count from the start of the page.
+
+**The script of consensus-6** fails one read of the log, which the start now repeats with direct I/O, so its setup finds no `damaged/`. It passes if that second read fails too.

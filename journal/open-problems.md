@@ -8,6 +8,8 @@ The figures are those of 0.5.0.
 | Id | Fault |
 |---|---|
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
+| ingest-1 | Two backups that start almost at once can [begin a history](bug-prune-1.md) although one has discarded the other, so `prune` keeps more than it should. |
+| suspend-4 | After a restore of volumes, a later coordinator takes over beside a restored sole one. It is a case of manual-2, whose tests do not show it. |
 
 ## Faults
 
@@ -67,7 +69,7 @@ Since 0.4.0:
 - On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
-Since 0.5.0, the fixes have [cost about a tenth](../docs/benchmarks.md#one-build-against-another) of peak writes and of moves.
+Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-another) 14% of peak writes and 35% of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
 ## Not built
 
@@ -86,6 +88,6 @@ Since 0.5.0, the fixes have [cost about a tenth](../docs/benchmarks.md#one-build
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
 - [The independent check](independent-check-0.5.md) last ran on f197680d, one product commit before the last, with 1 to 4 GiB instead of 8.
-- The comparison of builds was measured before the last fixes, and for 0.6.0 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
+- The comparison of builds was measured before the last fixes, and for 0.6.1 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
 - That a revocation ends with a membership change is argued, not model-checked.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.storage.LogModel;
@@ -11,6 +12,7 @@ import io.shardfence.storage.StorageException;
 import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +195,20 @@ class SegmentedLogStoreTest {
 
         truncateFirstSegment(COMMIT_BYTES);
         assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEmpty();
+    }
+
+    /** That release recorded the file's size beside a synced offset that could lag after a power failure. */
+    @Test
+    void truncationBeyondALaggingMarkerOfRelease060IsReportedAsCorruption() throws IOException {
+        int fileSize = writeCommitWithoutMarkerUpdate(PAYLOAD.size());
+        ByteBuffer marker = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(getSyncMarker()), 20));
+        CRC32C checksum = new CRC32C();
+        checksum.update(marker.putLong(8, fileSize).array(), 0, 16);
+        Files.write(
+                getSyncMarker(), marker.putInt(16, (int) checksum.getValue()).array());
+        truncateFirstSegment(COMMIT_BYTES);
+
+        KnownBugs.expectFailure("upgrade-3", () -> assertCorrupt(LARGE_SEGMENT_BYTES, "truncated"));
     }
 
     /** The disk destroys the whole page that it was writing when the power failed, and the commit never ends. */
