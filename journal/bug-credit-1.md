@@ -40,4 +40,4 @@ and earned no credit. The page now grows with the share of the keys that the pas
 
 **Workaround.** Raise `--server-rate`, or retry the writes.
 
-**Test.** `QueuedScanTest.insertsFarBelowTheServerRateSucceed` expects the failure, and requires that every failed insert is `UNAVAILABLE` and names the rate.
+**Test.** Both cases of `QueuedScanTest` expect the failure, beside scans and beside copies that catch up. They require that the job commits, and that every failed insert is `UNAVAILABLE` and names the rate.

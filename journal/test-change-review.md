@@ -294,3 +294,21 @@ It also read the restorations of the previous section, all of which only add con
 **Promises.** None of the numbered ones changed. The known issues gain rows, of which proof-1 has a delay that 0.5.0 lacked. A write that awaits its proof may now delay others of its key by 1.2 s.
 
 **Load.** The new tests on real processes passed once on two cores of a busy machine. The 5 s of `MetricsTest` are the shortest real timeout among them.
+
+## The last commits of 0.6.1
+
+**Method.** A model that wrote none of the changes read the diff of every test, checker and model that lost lines in b471bf77 or between 495055c4 and 258b42cb. It ran `QueuedScanTest` in both forms,
+`test_order.py` and the four races of `joiners.pml`. The other verdicts are by reading. Its own restoration has had no second review.
+
+**Result.** No timeout was raised, and no seed changed. One test had lost a workload and a deadline, which are restored.
+
+| Change | Verdict |
+|---|---|
+| `QueuedScanTest` returned to its form of 0.6.0 when the fix of [credit-1](bug-credit-1.md) was undone | **Weaker, and restored.** It had lost the case of copies that catch up, and the 300 s within which the job must commit beside the inserts. Both cases of 495055c4 fail on 0.6.1, so both now expect that failure. They require the commit, and that every failed insert is `UNAVAILABLE` and names the rate. |
+| `order.py` applies an unknown `SET` once, also if a `DEL` removes it | **Stricter.** Leaving a `SET` that was read to its `GET` rejects no valid history, because values are unique. |
+| `test_order.py` | **Stricter.** The same 1,000 histories must now all agree with the exhaustive search. |
+| `LivenessPhase` accepts `UNKNOWN` for a final write only after an eviction | **Stricter.** It matches the text of `DataOperations.FORGOTTEN_CAUSE`, so another wording would fail seeds, and hide nothing. |
+| `joiners.pml` has seven members instead of one, and suspends after the heartbeats of a majority | **As strict.** The four properties are unchanged, and each race still violates its own. The guard follows `RollbackDetector.hasRestoredMajority`. No race removes it. |
+| `SyncOrderTest` ends its recording at the callback, and requires the exact count of rewritten bytes | **Stricter.** A sync after the callback no longer counts. |
+| `SegmentedLogStoreTest` | **Stricter.** It only gains cases. |
+| `DuplicateProcessTest` pauses a node with `pauseNode` | **As strict.** It sends the same signal, and also waits until the process has stopped. |
