@@ -5,5 +5,5 @@
 - **Cause.** `Predecessor` proved B's descent only from its base. For A it trusted the coordinator's record of A's beginning, which does not roll back with a shard.
 - **Fix.** A backup begins a history if another one has been cut whose id lies between its base's and its own. Higher ids do not count, because those backups make the same decision.
 - **Rejected.** Asking the shards about A's cut: B learns of A only after its own cut, which carries that question.
-- **Cost.** Two backups that start almost at once can begin a history without any rollback, and `prune` then keeps up to N more backups until `--delete`. A backup that finds the other with its cuts completes it first, and begins none. One that has discarded the other can still begin one, if the other writes its record again (ingest-1, open). Skipping the discarded ids was not tried.
+- **Cost.** Two backups that start almost at once can begin a history without any rollback, and `prune` then keeps up to N more backups until `--delete`. A backup that finds the other with its cuts completes it first, and begins none. Nor does one that has [discarded](bug-ingest-1.md) the other.
 - **Test.** `BackupAfterRollbackTest.pruneKeepsAConcurrentBackupThatWasCutBeforeARollbackOfTheServer`.

@@ -2,9 +2,11 @@ package io.shardfence.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.shardfence.api.backup.BackupCut;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
@@ -138,14 +140,37 @@ class BackupAfterRollbackTest {
                     .addBackup(false, cut -> {
                         assertThat(hiddenManifest.toFile().renameTo(manifest.toFile()))
                                 .isTrue();
-                        StatusReply status = cluster.getAdmin().getBriefStatus();
-                        assertThat(cut.takeCut(status, Duration.ofSeconds(1), Duration.ofMinutes(1)))
-                                .isTrue();
-                        return status;
+                        return takeCut(cut);
                     });
         }
 
         assertThat(runPrune().get("earlier_history_backups")).containsExactly(lostId);
+    }
+
+    @Test
+    void discardedBackupThatWritesItsRecordAgainBeginsNoHistory() throws Exception {
+        TestRows.writeRows(cluster, Map.of("kept", "old"));
+        runBackup();
+
+        try (Repository repository = openRepository();
+                ShardfenceClient client = TestRows.connectClient(cluster)) {
+            Catalog catalog = new Catalog(repository);
+            PendingBackup.Builder discarded = PendingBackup.newBuilder()
+                    .setManifest(BackupManifest.newBuilder().setBackupId(catalog.createBackupId(0)));
+            catalog.writePending(discarded.build());
+            new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {})
+                    .addBackup(false, cut -> {
+                        assertThatCode(() -> catalog.writePending(discarded
+                                        .addCuts(ShardCut.getDefaultInstance())
+                                        .build()))
+                                .doesNotThrowAnyException();
+                        return takeCut(cut);
+                    });
+        }
+
+        JsonNode prune = runPrune();
+        assertThat(prune.get("earlier_history_backups")).isEmpty();
+        assertThat(prune.get("kept")).hasSize(1);
     }
 
     @Test
@@ -248,6 +273,13 @@ class BackupAfterRollbackTest {
         assertThat(cluster.getAdmin().getStatus().hasLastBackup()).isFalse();
         assertThat(runBackup().get("incremental").asBoolean()).isFalse();
         assertBackupEqualsCluster();
+    }
+
+    private StatusReply takeCut(BackupCut cut) throws InterruptedException {
+        StatusReply status = cluster.getAdmin().getBriefStatus();
+        assertThat(cut.takeCut(status, Duration.ofSeconds(1), Duration.ofMinutes(1)))
+                .isTrue();
+        return status;
     }
 
     private JsonNode runBackup() {

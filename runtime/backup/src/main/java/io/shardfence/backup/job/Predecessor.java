@@ -10,6 +10,7 @@ import io.shardfence.routing.ClusterCut;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The newest finished backup at the start of another.
@@ -35,14 +36,17 @@ record Predecessor(String backupId, List<ShardEntryId> cuts) {
     /**
      * Returns whether the backup {@code newId} is proved to descend from this one, and no other was cut in between. The
      * coordinator's record of a backup or of its restore is no proof, because it outlasts a rollback of a shard.
+     *
+     * @param isAbandoned tells whether a pending backup will never be published
      */
-    boolean isContinuedBy(String newId, List<ShardCut> newCuts, Catalog catalog) throws IOException {
-        return listLaterCutIds(catalog).stream().noneMatch(id -> id.compareTo(newId) < 0)
+    boolean isContinuedBy(String newId, List<ShardCut> newCuts, Catalog catalog, Predicate<String> isAbandoned)
+            throws IOException {
+        return listLaterCutIds(catalog, isAbandoned).stream().noneMatch(id -> id.compareTo(newId) < 0)
                 && (backupId.isEmpty() || ClusterCut.continuesBase(newCuts, cuts));
     }
 
     /** Returns the backups after this one that are finished, or may still be. */
-    private List<String> listLaterCutIds(Catalog catalog) throws IOException {
+    private List<String> listLaterCutIds(Catalog catalog, Predicate<String> isAbandoned) throws IOException {
         List<String> ids = new ArrayList<>();
         for (String id : catalog.listPendingIds()) {
             try {
@@ -53,6 +57,7 @@ record Predecessor(String backupId, List<ShardEntryId> cuts) {
                 ids.add(id);
             }
         }
+        ids.removeIf(isAbandoned);
         ids.addAll(catalog.listBackupIds());
         ids.removeIf(id -> id.compareTo(backupId) <= 0);
         return ids;

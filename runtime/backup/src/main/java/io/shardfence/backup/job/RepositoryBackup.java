@@ -153,7 +153,7 @@ public final class RepositoryBackup {
                         "taking a full backup, because the shards' logs do not contain the cut of the previous one");
                 pending.clearBaseRowVersion().getManifestBuilder().clearLayers();
             }
-            if (!predecessor.isContinuedBy(id, cut.getShards(), catalog)) {
+            if (!predecessor.isContinuedBy(id, cut.getShards(), catalog, this::isStillAbandoned)) {
                 new Histories(repository).beginHistory(id);
                 notices.accept(
                         "warning: backup " + id + " begins a new history, because this cluster may lack rows of the"
@@ -177,6 +177,14 @@ public final class RepositoryBackup {
             abandonBackup(id);
             throw e;
         }
+    }
+
+    /** Repeats the decision for a backup that this process has discarded, because a rollback of the coordinators can have lost it. */
+    private boolean isStillAbandoned(String id) {
+        return catalog.isDiscarded(id)
+                && BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_ABANDON, 0)
+                                .getStatus()
+                        == OutcomeStatus.OUTCOME_STATUS_OK;
     }
 
     private PendingBackup.Builder beginBackup(String id, boolean full) throws IOException, InterruptedException {

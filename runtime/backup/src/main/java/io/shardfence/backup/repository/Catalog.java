@@ -248,6 +248,11 @@ public final class Catalog {
         deletePending(backupId);
     }
 
+    /** Returns whether {@link #discardPending} was called for {@code backupId}, whose owner can have written its record again. */
+    public boolean isDiscarded(String backupId) {
+        return discardedIds.contains(backupId);
+    }
+
     /**
      * Deletes the backups that are neither pinned nor among the newest {@code keepCount} of their history, those in {@code
      * forcedIds} with their pins, and the files that nothing needs. It deletes nothing if a backup to keep lacks a file, or if

@@ -97,7 +97,7 @@ public final class DamagedLogReader {
         }
         if (isNewest) {
             marker.checkExists();
-            marker.checkLogEnd(segment.getLocation(endOffset));
+            marker.checkLogEnd(segment.getLocation(endOffset), buffer.limit());
         }
     }
 

@@ -73,7 +73,7 @@ final class LogRecovery {
         if (requiresSyncMarker) {
             marker.checkExists();
         }
-        marker.checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount));
+        marker.checkLogEnd(newest == null ? 0 : newest.getLocation(newest.byteCount), buffer.limit());
         index.groups.forEach((id, group) -> checkComplete(directory, id, group));
         return segments.size();
     }
@@ -163,6 +163,7 @@ final class LogRecovery {
         int markedOffset = marker.getSyncedOffset(segment);
         int startOffset = marker.hasPageCopy() ? markedOffset : Math.max(markedOffset, syncedOffset);
         recordSync(segment, startOffset);
+        marker.clearFileSize();
         if (tailReadFailure != null) {
             replaceUnreadablePages(segment, tailReadFailure);
         }

@@ -30,7 +30,8 @@ final class SyncMarker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SyncMarker.class);
     private static final String SUFFIX = ".synced";
     private static final int LOCATION_DIGIT_COUNT = 2 * Long.BYTES;
-    private static final int LOCATION_CHECKSUM_OFFSET = 2 * Long.BYTES;
+    private static final int FILE_SIZE_OFFSET = Long.BYTES;
+    private static final int LOCATION_CHECKSUM_OFFSET = FILE_SIZE_OFFSET + Long.BYTES;
     private static final int SALT_OFFSET = LOCATION_CHECKSUM_OFFSET + Integer.BYTES;
     private static final int PAGE_OFFSET = SALT_OFFSET + Long.BYTES;
     private static final int PAGE_CHECKSUM_OFFSET = PAGE_OFFSET + PAGE_BYTES;
@@ -46,6 +47,9 @@ final class SyncMarker implements AutoCloseable {
     private long location;
     /** Whether the file has a copy of the page of {@link #location}. Without one, later records may be acknowledged. */
     private boolean hasPageCopy;
+
+    /** The minimum file size of the segment of {@link #location}, or 0. Only release 0.6.0 wrote it, because its location could lag. */
+    private long fileSize;
 
     private boolean isDurable;
 
@@ -76,12 +80,25 @@ final class SyncMarker implements AutoCloseable {
         }
     }
 
-    /** Throws if a log whose valid records end at {@code endLocation} has lost synced ones. */
-    void checkLogEnd(long endLocation) {
+    /** Throws if a log whose valid records end at {@code endLocation}, in a file of {@code actualFileSize} bytes, has lost synced ones. */
+    void checkLogEnd(long endLocation, long actualFileSize) {
+        String segment =
+                "the log segment " + HexFormat.of().toHexDigits(Segment.getNumber(location)) + " in " + directory;
         if (endLocation < location) {
             throw StorageException.forCorruption(
-                    "the log segment " + HexFormat.of().toHexDigits(Segment.getNumber(location)) + " in " + directory
-                            + " is missing, or lacks synced records before offset " + (int) location);
+                    segment + " is missing, or lacks synced records before offset " + (int) location);
+        }
+        if (Segment.getNumber(endLocation) == Segment.getNumber(location) && actualFileSize < fileSize) {
+            throw StorageException.forCorruption(
+                    segment + " was truncated from " + fileSize + " to " + actualFileSize + " bytes");
+        }
+    }
+
+    /** Must precede a truncation of the newest segment. It empties the file if a full disk has kept {@link #recordSync} from replacing the size. */
+    void clearFileSize() throws IOException {
+        if (fileSize > 0) {
+            getChannel().truncate(0).force(true);
+            fileSize = 0;
         }
     }
 
@@ -143,6 +160,7 @@ final class SyncMarker implements AutoCloseable {
             throw e;
         }
         location = newLocation;
+        fileSize = 0;
         hasPageCopy = true;
         if (!isDurable) {
             DurableFiles.syncDirectory(directory);
@@ -165,6 +183,7 @@ final class SyncMarker implements AutoCloseable {
             contents.put(0, bytes, 0, Math.min(bytes.length, CONTENT_BYTES));
             if (hasValidChecksum(LOCATION_CHECKSUM_OFFSET) && contents.getLong(0) >= nameLocation) {
                 location = contents.getLong(0);
+                fileSize = contents.getLong(FILE_SIZE_OFFSET);
                 hasPageCopy = hasValidChecksum(PAGE_CHECKSUM_OFFSET);
             }
         } catch (IOException e) {

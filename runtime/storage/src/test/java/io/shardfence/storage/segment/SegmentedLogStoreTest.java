@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DamagedStores.LogEnd;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.storage.LogModel;
@@ -200,15 +199,23 @@ class SegmentedLogStoreTest {
     /** That release recorded the file's size beside a synced offset that could lag after a power failure. */
     @Test
     void truncationBeyondALaggingMarkerOfRelease060IsReportedAsCorruption() throws IOException {
-        int fileSize = writeCommitWithoutMarkerUpdate(PAYLOAD.size());
-        ByteBuffer marker = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(getSyncMarker()), 20));
-        CRC32C checksum = new CRC32C();
-        checksum.update(marker.putLong(8, fileSize).array(), 0, 16);
-        Files.write(
-                getSyncMarker(), marker.putInt(16, (int) checksum.getValue()).array());
+        writeLaggingMarkerOfRelease060();
         truncateFirstSegment(COMMIT_BYTES);
 
-        KnownBugs.expectFailure("upgrade-3", () -> assertCorrupt(LARGE_SEGMENT_BYTES, "truncated"));
+        assertCorrupt(LARGE_SEGMENT_BYTES, "truncated");
+        assertThat(DamagedLogReader.readLog(directory).getLogEnds()).isEmpty();
+    }
+
+    @Test
+    void fileSizeInAMarkerOfRelease060DoesNotOutlastTheFirstStart() throws IOException {
+        int fileSize = writeLaggingMarkerOfRelease060();
+
+        for (int start = 0; start < 2; start++) {
+            try (SegmentedLogStore store = openStore(LARGE_SEGMENT_BYTES)) {
+                assertThat(store.recover().get(0).terms()).containsExactly(1, 1);
+            }
+            assertThat(Files.size(listSegments().get(0))).isLessThan(fileSize);
+        }
     }
 
     /** The disk destroys the whole page that it was writing when the power failed, and the commit never ends. */
@@ -462,6 +469,17 @@ class SegmentedLogStoreTest {
             Files.write(getSyncMarker(), marker);
             return Math.toIntExact(fileSize);
         }
+    }
+
+    /** Returns the file size that the marker records. */
+    private int writeLaggingMarkerOfRelease060() throws IOException {
+        int fileSize = writeCommitWithoutMarkerUpdate(PAYLOAD.size());
+        ByteBuffer marker = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(getSyncMarker()), 20));
+        CRC32C checksum = new CRC32C();
+        checksum.update(marker.putLong(8, fileSize).array(), 0, 16);
+        Files.write(
+                getSyncMarker(), marker.putInt(16, (int) checksum.getValue()).array());
+        return fileSize;
     }
 
     private void truncateFirstSegment(int fileSize) throws IOException {
