@@ -8,4 +8,4 @@
 
 **Cost.** With a heap under 640 MiB, the largest response is smaller too.
 
-**Test.** `HttpInputTest.heldInputStaysWithinTheBudgetOfASmallHeap` covers the limit. Only the tester's script covers the freeing.
+**Test.** `HttpInputTest.heldInputStaysWithinTheBudgetOfASmallHeap` covers the limit. Only the script of its report covers the freeing.

@@ -16,7 +16,7 @@ connections when it learns its own, before it opens a replica. All clusters from
 
 **What remains.** The refused node counts as down until the operator empties it. The finder's script also crashes a second replica, so it now ends with a shard that waits, instead of with lost rows.
 An old server that runs *while* the cluster is created can be heard before a shard forms. The new, empty cluster then logs the rollback, and must be created once more. A client does not compare the id.
-After all coordinators were bootstrapped again, a server that is emptied takes their id, and its peers refuse it. A tester found [three more gaps](bug-origin-1.md).
+After all coordinators were bootstrapped again, a server that is emptied takes their id, and its peers refuse it. A model that tested this found [three more gaps](bug-origin-1.md).
 
 **Cost.** 8 bytes in a handshake, and one flush on each coordinator.
 

@@ -1,6 +1,6 @@
 # leads-7: a wrong incremental backup after a restore of volume snapshots
 
-**Found by** a model following other testers' leads, on real processes.
+**Found by** a model following other models' leads, on real processes.
 
 **How it showed.** A backup ran between the servers' snapshots and the coordinator's. After the restore, backups had 0 changes and 900 wrong rows of 1,000, and exited 0.
 

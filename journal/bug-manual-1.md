@@ -38,7 +38,7 @@ So the manual's procedure now empties the directories of later nodes.
 
 **Wrong guess.** My first fix relied on a saved suspension against reused ids. The finder then kept the later servers off until `node add` had run, which is the natural order. Its script also showed that the ids which were added again must not count for the majority.
 
-I also assumed that any known member tells a stale server of a new one. A follower does not, so a tester's shard stayed unavailable with two intact replicas while the coordinators were down (suspend-2).
+I also assumed that any known member tells a stale server of a new one. A follower does not, so in one test a shard stayed unavailable with two intact replicas while the coordinators were down (suspend-2).
 Hence the server's 5 s, at the price that a restored server without any leader follows a later one.
 
 **Cost.** A server that missed an addition, and hears no coordinator leader, ignores the new node for up to 5 s. If the coordinators lose an addition, and no server from before it is left, the

@@ -26,4 +26,4 @@ By reading, a failed write of the manifest in the instant between an ingestion a
 
 **Test.** `ManifestMarkerTest`. Both cases of `lostIngestionRecordIsCorruptionAndDeletesNoTableFile` fail without the check.
 
-**Cost with one replica.** The whole server exits, so its intact shards cannot be read or salvaged either. A tester salvaged one after deleting `state/manifest.synced`. That start deletes the moved file, so do it on a copy of the directory.
+**Cost with one replica.** The whole server exits, so its intact shards cannot be read or salvaged either. A model that tested this salvaged one after deleting `state/manifest.synced`. That start deletes the moved file, so do it on a copy of the directory.

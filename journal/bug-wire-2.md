@@ -26,7 +26,7 @@ cancelled, or [abandoned](abandoned-writes.md) as of the stall. Otherwise they g
 **What it rests on.** Unlike a close that has arrived, this case uses the router's clock: a stall under 75 ms is not detected, and a socket that stays empty for three round trips and 10 ms counts as open. A longer delay of
 the remaining bytes is [wire-1](bug-wire-1.md). Without memory for the drain, only pauses of 1.5 s or more are covered. The manual has these conditions.
 
-**Evidence.** The tester's script passes, also with `--large` and `--tls`. One run of each variant on a busy machine, with TLS:
+**Evidence.** The script of its report passes, also with `--large` and `--tls`. One run of each variant on a busy machine, with TLS:
 
 | Abandoned, and the pause | Undone before | After |
 |---|---|---|

@@ -4,7 +4,7 @@ A model checked each against 0.6.0. The runs were single ones, on a machine with
 
 | Suspicion | Verdict | How |
 |---|---|---|
-| An abandoned write is among a new connection's first commands | Fixed by [clients-5](bug-clients-5.md). A close behind a backlog is [wire-2](bug-wire-2.md). | Reading; a tester's 23,000 rounds under pauses and kills had no wrong read |
+| An abandoned write is among a new connection's first commands | Fixed by [clients-5](bug-clients-5.md). A close behind a backlog is [wire-2](bug-wire-2.md). | Reading; another model's 23,000 rounds under pauses and kills had no wrong read |
 | It is delayed on its way to the router | True, and cannot be fixed in RESP: [wire-1](bug-wire-1.md). | Running |
 | Its close is lost | A write that has started is not attempted or confirmed 1.8 s later, by the router's clock. One that still waits in its connection starts later, so a pipeline can outlast the client's timeout. The router then sees what it sees of a waiting client, as in wire-1. | Reading |
 | A stock client's resend is a second write | True, and cannot be fixed: RESP has no request id, so a resent `SET NX` has the bytes of a new one. The manual says so. | Reading |
