@@ -30,9 +30,7 @@ Two elected a leader and lost 445 of 8,200 acknowledged writes. Three replaced a
 
 Two gaps could be closed, by a join id in the handshake, which I did not build: a server with a reused id reaches restored replicas until it is suspended, and a coordinator with one is taken for the member.
 
-**One later coordinator at a later outage** (suspend-1) is open too, but not proved. It is never suspended, so it takes over when the restored ones have no leader for 5 s. A restored coordinator could save the ids that it has heard
-beside a known leader. I did not build that: a wrong entry would lock out a real member for good. A restored sole coordinator needs no outage (suspend-4): it resigns for a later one, because
-its own disk may be the old one ([core-3](bug-core-3.md)).
+**One later coordinator at a later outage** (suspend-1), or beside a running sole one (suspend-4), is now [discarded by a log entry](bug-suspend-1.md).
 
 So the manual's procedure now empties the directories of later nodes.
 

@@ -8,7 +8,6 @@ The figures are those of 0.5.0.
 | Id | Fault |
 |---|---|
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
-| suspend-4 | After a restore of volumes, a later coordinator takes over beside a restored sole one. It is a case of manual-2, whose tests do not show it. |
 
 ## Faults
 

@@ -76,6 +76,10 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         state.decisions.beginEntry(index, term, replica.getAppliedLeadershipId());
         for (int ordinal = 0; ordinal < entry.getActionsCount(); ordinal++) {
             ActionResult result = state.applyAction(index, term, entry, ordinal);
+            if (entry.getActions(ordinal).getUnmatchedCoordinatorsCount() > 0) {
+                // After a restart it must refuse them before a leader has told it the commit index.
+                replica.requestStateFlush();
+            }
             if (leader != null && leader.getTerm() == term && context instanceof Proposer.Proposal proposal) {
                 proposal.callbacks().get(ordinal).accept(result);
             }

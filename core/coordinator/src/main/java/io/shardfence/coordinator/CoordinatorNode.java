@@ -28,9 +28,11 @@ import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.CoordinatorIdentity;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
@@ -42,6 +44,7 @@ import io.shardfence.raft.RaftOptions;
 import io.shardfence.raft.Replica;
 import io.shardfence.raft.StateMachine;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,6 +80,8 @@ public final class CoordinatorNode implements Endpoint {
     private final PossibleVoters possibleVoters;
     /** The peers whose last heartbeat was of a discarded history. Their ids may be those of members. */
     private final Set<Integer> discardedServers = new TreeSet<>();
+    /** A later coordinator may not know the leader, so heartbeats report these to it. */
+    private final Set<CoordinatorIdentity> unmatchedCoordinators = new LinkedHashSet<>();
 
     private Topology topology;
     private long leaderOrStartTimeMs;
@@ -196,14 +201,7 @@ public final class CoordinatorNode implements Endpoint {
             return;
         }
         switch (message.getBodyCase()) {
-            case RAFT -> {
-                if (peer > 0 && message.getRaft().getHeartbeat().getSharesGroup()) {
-                    addPossibleVoter(peer);
-                }
-                if (acceptsRaftMessages(peer)) {
-                    raftHost.onMessage(peer, message.getRaft());
-                }
-            }
+            case RAFT -> onRaftBatch(peer, message.getRaft());
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
             case SHARD_REPORT -> onReport(peer, message.getShardReport());
@@ -228,6 +226,29 @@ public final class CoordinatorNode implements Endpoint {
             if (leader != null) {
                 leader.onDisconnect(peer);
             }
+        }
+    }
+
+    private void onRaftBatch(int peer, RaftBatch batch) {
+        ClusterState state = machine == null ? null : machine.getState();
+        CoordinatorIdentity sender = CoordinatorIdentity.newBuilder()
+                .setNode(peer)
+                .setJoinId(batch.getJoinId())
+                .build();
+        if (peer <= 0 || (state != null && state.discardedCoordinators.contains(sender))) {
+            return;
+        }
+        boolean isUnmatched = state != null && state.discardedCoordinators.isUnmatched(sender);
+        if (isUnmatched) {
+            unmatchedCoordinators.add(sender);
+        }
+        // A sole voter that may have an old disk must resign before it could discard the sender.
+        if ((isUnmatched || batch.getHeartbeat().getSharesGroup())
+                && !(isLeader() && possibleVoters.isUnknownToAllServers(peer))) {
+            addPossibleVoter(peer);
+        }
+        if (acceptsRaftMessages(peer)) {
+            raftHost.onMessage(peer, batch);
         }
     }
 
@@ -350,12 +371,20 @@ public final class CoordinatorNode implements Endpoint {
     private void exchangeHeartbeats() {
         links.removeExpiredLinks();
         requestTokenGrant();
+        ClusterState state = machine == null ? null : machine.getState();
+        unmatchedCoordinators.removeIf(
+                coordinator -> state == null || !state.discardedCoordinators.isUnmatched(coordinator));
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
                 .addAllSilentServers(liveness.listSilentServers())
                 .setLinkedServerCount(links.getLinkedServerCount())
                 .setTopologyVersion(topology.getVersion())
                 .addAllWaitingReplicas(raftHost.getWaitingReplicas())
+                .addAllUnmatchedCoordinators(unmatchedCoordinators)
                 .build();
+        Leader leader = getLeader();
+        if (leader != null) {
+            leader.discardCoordinators(heartbeat);
+        }
         liveness.onHeartbeat(env.nodeId(), heartbeat);
         liveness.countSilence();
         Envelope message = Envelope.newBuilder().setServerHeartbeat(heartbeat).build();
@@ -376,6 +405,7 @@ public final class CoordinatorNode implements Endpoint {
 
     private void setTopology(Topology applied) {
         network.setCreationIds(Topologies.getCreationIds(applied, env.nodeId()));
+        raftHost.setJoinId(applied.getJoinIdsOrDefault(env.nodeId(), 0));
         if (topology.getVersion() == 0 || Topologies.hasFormedShard(applied) != Topologies.hasFormedShard(topology)) {
             // After a restart the id must be known before any peer connects.
             env.scheduler().defer(raftHost::requestFlush);

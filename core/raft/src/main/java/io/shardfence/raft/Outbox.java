@@ -15,9 +15,14 @@ final class Outbox {
 
     private final HostContext host;
     private final Map<Destination, Batch> batches = new LinkedHashMap<>();
+    private long joinId;
 
     Outbox(HostContext host) {
         this.host = host;
+    }
+
+    void setJoinId(long newJoinId) {
+        joinId = newJoinId;
     }
 
     void add(int peer, Lane lane, RaftMessage message) {
@@ -49,7 +54,8 @@ final class Outbox {
         if (host.sealed) {
             return;
         }
-        Envelope envelope = Envelope.newBuilder().setRaft(batch.builder).build();
+        Envelope envelope =
+                Envelope.newBuilder().setRaft(batch.builder.setJoinId(joinId)).build();
         host.environment.network().send(destination.peer(), destination.lane(), envelope);
     }
 

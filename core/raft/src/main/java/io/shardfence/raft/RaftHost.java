@@ -167,6 +167,11 @@ public final class RaftHost {
         host.soleVoter.setEvidence(evidence);
     }
 
+    /** Every batch that is sent from now on carries {@code joinId}. Only the receiver's owner reads it. */
+    public void setJoinId(long joinId) {
+        host.outbox.setJoinId(joinId);
+    }
+
     /** Makes the replica of {@code group} recover again if it is the only voter, because another possible voter has appeared. */
     public void recheckSoleVoter(int group) {
         RaftGroup replica = host.groups.get(group);

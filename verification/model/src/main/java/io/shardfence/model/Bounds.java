@@ -89,6 +89,7 @@ enum Bounds {
     LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),
     JOINER_AFTER_RESTORE(Specification.JOINERS, "restoresServers = true"),
     JOINER_AFTER_ROLLBACK(Specification.JOINERS, "restoresServers = false"),
+    LATER_COORDINATOR(Specification.ADMISSION, "leader = 0"),
     RESTORED_VOLUMES(Specification.BRANCHES_WITH_THREE_NODES, "earlyNodes = 1; campaigners = 5"),
     TRUSTED_VOLUMES(
             Specification.BRANCHES_WITH_THREE_NODES,

@@ -46,6 +46,7 @@ enum Goal {
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
     LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
     SUSPENDED_ID_IS_ASSIGNED_AGAIN(Bounds.JOINER_AFTER_RESTORE, "SuspendedIdIsAssignedAgain"),
+    DISCARDED_ID_IS_ADMITTED_AGAIN(Bounds.LATER_COORDINATOR, "DiscardedIdIsAdmittedAgain"),
     LOST_VERSION_IS_PASSED(Bounds.LOST_TOPOLOGIES, "LostVersionIsPassed"),
     LATE_REPLICA_IS_REBUILT(Bounds.RESTORED_VOLUMES, "LateReplicaIsRebuilt"),
     TRUSTED_REPLICA_YIELDS(Bounds.TRUSTED_VOLUMES, "TrustedReplicaYields"),

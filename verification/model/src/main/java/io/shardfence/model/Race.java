@@ -170,6 +170,24 @@ public enum Race implements KnownRace {
             Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A server takes Raft messages from any node."),
     SUSPENSION_IS_VOLATILE(
             Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A restart ends a server's suspension."),
+    TIMEOUT_ADMITS_ANY_COORDINATOR(
+            Bounds.LATER_COORDINATOR,
+            "DiscardedCoordinatorIsRefused",
+            "A coordinator without a leader takes Raft messages from any node."),
+    ONLY_LEADER_HEARS_COORDINATOR(
+            Bounds.LATER_COORDINATOR,
+            "DiscardedCoordinatorIsRefused",
+            "A follower does not report an unmatched join id."),
+    ID_IDENTIFIES_COORDINATOR(
+            Bounds.LATER_COORDINATOR,
+            "AddedCoordinatorIsAdmitted",
+            "A discarded coordinator is recorded without its join id."),
+    FOLLOWER_DISCARDS_COORDINATOR(
+            Bounds.LATER_COORDINATOR,
+            "AddedCoordinatorIsAdmitted",
+            "A follower discards a coordinator that its own state lacks."),
+    UNKNOWN_COORDINATOR_IS_REFUSED(
+            Bounds.LATER_COORDINATOR, "AddedCoordinatorIsAdmitted", "No timeout admits an unknown coordinator."),
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),

@@ -19,6 +19,7 @@ enum Specification {
     ROLLBACK("rollback.pml", "DECISIONS 4"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     JOINERS("joiners.pml", "MAX_RESTARTS 1"),
+    ADMISSION("admission.pml", "COORDINATORS 3"),
     BRANCHES_WITH_THREE_NODES("branches.pml", "NODES 3"),
     BRANCHES_WITH_FIVE_NODES("branches.pml", "NODES 5"),
     CUT("cut.pml", "ATTEMPTS 2"),

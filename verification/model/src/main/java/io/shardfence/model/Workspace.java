@@ -33,6 +33,7 @@ final class Workspace implements AutoCloseable {
             "rollback.pml",
             "topologies.pml",
             "joiners.pml",
+            "admission.pml",
             "branches.pml",
             "shard.pml",
             "state.pml",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakePort;
@@ -183,27 +184,102 @@ class LaterNodeTest {
         assertThat(List.of(outdated, laterNodes.get(0))).anyMatch(this::servesReads);
     }
 
-    @Test
-    void laterCoordinatorTakesOverWhileTheRestoredOnesHaveNoLeader() {
-        replaceNodes(coordinators.subList(0, 1));
-        // The discarded history gets the higher term.
-        for (int count = 0; count < 6; count++) {
-            SimulatedNode leader = cluster.findCoordinatorLeader().orElseThrow();
-            leader.getProcess().crash();
-            startNodes(List.of(leader));
+    /** The later coordinator does not know the one that it replaced, which leads in one of the runs. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void discardedCoordinatorIsRefusedWhileTheRestoredOnesHaveNoLeader(int leaderIndex) {
+        restoreAfterCoordinatorReplacement();
+        if (!coordinators.get(leaderIndex).getCoordinator().isLeader()) {
+            restartCoordinatorLeader();
         }
-        restoreSnapshots(snapshots.keySet());
-        startNodes(snapshots.keySet());
+        assertThat(cluster.findCoordinatorLeader()).contains(coordinators.get(leaderIndex));
         startNodes(laterNodes);
+        simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
 
         coordinators.subList(0, 2).forEach(node -> node.getProcess().crash());
         startNodes(List.of(coordinators.get(1)));
         simulation.getScheduler().runFor(10_000);
+        startNodes(coordinators);
+
+        assertThat(coordinators).allMatch(LaterNodeTest::hasHoldAfterRestore);
+    }
+
+    @Test
+    void discardedCoordinatorIsRefusedAfterAPowerFailure() {
+        restoreAfterCoordinatorReplacement();
+        simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
+        laterNodes.get(0).start();
+        simulation.getScheduler().runFor(2_000);
+
+        coordinators.forEach(node -> node.getProcess().powerOff());
+        startNodes(coordinators.subList(1, 3));
+        simulation.getScheduler().runFor(10_000);
+        startNodes(coordinators);
+
+        assertThat(coordinators).allMatch(LaterNodeTest::hasHoldAfterRestore);
+    }
+
+    @Test
+    void discardedCoordinatorIsRefusedAfterTheReuseOfItsId() {
+        restoreAfterCoordinatorReplacement();
+        startNodes(laterNodes);
+        simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
+
+        submitReplacement(
+                "replace-again", coordinators.get(0), laterNodes.get(0).getInfo());
+        simulation.getScheduler().runFor(20_000);
+
+        assertThat(coordinators).allMatch(LaterNodeTest::hasHoldAfterRestore);
+    }
+
+    @Test
+    void coordinatorThatMissedTheReuseOfADiscardedIdFormsAQuorumWithItsNewHolder() {
+        restoreAfterCoordinatorReplacement();
+        startNodes(laterNodes);
+        SimulatedNode outdated = coordinators.get(2);
+        SimulatedNode added = laterNodes.get(0);
+        cluster.getNetwork().isolateNodes(List.of(outdated.getId()));
+        added.replaceDisk(new FakeDisk(simulation.getScheduler()));
+        submitReplacement("replace-again", coordinators.get(0), added.getInfo());
+        added.start();
+        simulation.waitUntil("the node has left", () -> !cluster.getMembers().contains(coordinators.get(0)));
+        simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
+        simulation.getScheduler().runFor(1_000);
+        assertThat(Topologies.listCoordinators(outdated.getTopology())).doesNotContain(added.getId());
+
+        coordinators.subList(0, 2).forEach(node -> node.getProcess().crash());
+        cluster.getNetwork().unblockAllLinks();
+
+        simulation.waitUntil("the outdated coordinator has caught up", () -> hasHoldAfterRestore(outdated));
+    }
+
+    @Test
+    void discardedCoordinatorIsAMemberWhenTheRestoreIsUndone() {
+        replaceNodes(coordinators.subList(0, 1));
+        Map<SimulatedNode, FakeDisk> replacedDisks = new LinkedHashMap<>();
+        snapshots.keySet().forEach(node -> replacedDisks.put(node, node.getDisk()));
+        restoreSnapshots(snapshots.keySet());
+        startNodes(snapshots.keySet());
+        startNodes(laterNodes);
+
+        replacedDisks.forEach(SimulatedNode::replaceDisk);
+        startNodes(cluster.getAllNodes().subList(1, 7));
+
+        simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
+        simulation.waitUntil("the later coordinator has the hold", () -> hasHoldAfterRestore(laterNodes.get(0)));
+    }
+
+    @Test
+    void laterCoordinatorThatFirstStartsWhileTheRestoredOnesHaveNoLeaderTakesOver() {
+        restoreAfterCoordinatorReplacement();
+        simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
+
+        coordinators.subList(0, 2).forEach(node -> node.getProcess().crash());
+        startNodes(List.of(coordinators.get(1), laterNodes.get(0)));
+        simulation.getScheduler().runFor(10_000);
 
         KnownBugs.expectFailure(
-                "manual-2",
-                () -> assertThat(Topologies.listCoordinators(coordinators.get(2).getTopology()))
-                        .doesNotContain(laterNodes.get(0).getId()));
+                "manual-2", () -> assertThat(coordinators.get(2)).matches(LaterNodeTest::hasHoldAfterRestore));
     }
 
     @Test
@@ -258,6 +334,29 @@ class LaterNodeTest {
         }
         writeValue("discarded");
         simulation.getScheduler().runFor(20_000);
+    }
+
+    /** Leaves the later coordinator off. */
+    private void restoreAfterCoordinatorReplacement() {
+        replaceNodes(coordinators.subList(0, 1));
+        // The discarded history gets the higher term.
+        for (int count = 0; count < 6; count++) {
+            restartCoordinatorLeader();
+        }
+        restoreSnapshots(snapshots.keySet());
+        startNodes(snapshots.keySet());
+    }
+
+    private void restartCoordinatorLeader() {
+        SimulatedNode leader = cluster.findCoordinatorLeader().orElseThrow();
+        leader.getProcess().crash();
+        startNodes(List.of(leader));
+    }
+
+    static boolean hasHoldAfterRestore(SimulatedNode coordinator) {
+        CoordinatorView view = coordinator.getCoordinator().getView();
+        return view != null
+                && view.getHolds().stream().anyMatch(hold -> hold.getStopId().equals("after-restore"));
     }
 
     private void replaceFirstServerWithoutStart() {

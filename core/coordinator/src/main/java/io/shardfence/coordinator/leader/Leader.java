@@ -206,8 +206,16 @@ public final class Leader implements StateListener {
 
     public void onHeartbeat(int node, ServerHeartbeat heartbeat) {
         rollbackDetector.onHeartbeat(node, heartbeat);
+        discardCoordinators(heartbeat);
         topologyPublisher.onHeartbeat(node, heartbeat);
         formationPermits.onHeartbeat(node, heartbeat);
+    }
+
+    /** {@code heartbeat} may be this node's own. */
+    public void discardCoordinators(ServerHeartbeat heartbeat) {
+        if (heartbeat.getUnmatchedCoordinatorsCount() > 0) {
+            rollbackDetector.discardCoordinators(heartbeat.getUnmatchedCoordinatorsList());
+        }
     }
 
     public void onDiscardedServerHeartbeat(int node, ServerHeartbeat heartbeat) {

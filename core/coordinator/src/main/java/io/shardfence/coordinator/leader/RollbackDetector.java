@@ -6,6 +6,7 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
+import io.shardfence.protocol.wire.CoordinatorIdentity;
 import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MarkRollback;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * --trust-disks}. If they held a {@link Decision} on which a shard or server has acted, going on would reuse copy ids and end
  * the freezes of committed moves, so it logs the rollback. Otherwise it only passes the lost terms and topology versions.
  *
- * <p>Only members are evidence. A server that joined after the snapshots of a restore of volumes is suspended instead.
+ * <p>Only members are evidence. A server that joined after the snapshots of a restore of volumes is suspended instead,
+ * and such a coordinator is discarded.
  *
  * <p>A deposed leader also sees later decisions and terms, but can neither commit a proposal nor confirm a read after that.
  */
@@ -36,6 +38,7 @@ final class RollbackDetector {
     private final Proposer proposer;
     private final Set<Integer> unknownServers = new TreeSet<>();
     private boolean isMarking;
+    private boolean isDiscarding;
     private boolean isPassingTerm;
     private boolean isPassingVersion;
 
@@ -85,6 +88,26 @@ final class RollbackDetector {
         } else if (context.state().isRolledBack() || !context.state().lacksPlacement(heartbeat)) {
             sendSuspension(node, false);
         }
+    }
+
+    void discardCoordinators(List<CoordinatorIdentity> reported) {
+        List<CoordinatorIdentity> unmatched = reported.stream()
+                .filter(context.state().discardedCoordinators::isUnmatched)
+                .toList();
+        if (unmatched.isEmpty() || isDiscarding) {
+            return;
+        }
+        isDiscarding = true;
+        proposer.submitAction(
+                CoordinatorAction.newBuilder().setRecordTime(true).addAllUnmatchedCoordinators(unmatched), result -> {
+                    isDiscarding = false;
+                    unmatched.stream()
+                            .filter(context.state().discardedCoordinators::contains)
+                            .forEach(coordinator -> LOG.warn(
+                                    "refusing coordinator={} until its directory is emptied, because its addition is not in the log: it"
+                                            + " joined after the snapshots of a restore of volumes, or the coordinators have lost entries",
+                                    coordinator.getNode()));
+                });
     }
 
     private void suspendIfDiscarded(int node, ServerHeartbeat heartbeat) {

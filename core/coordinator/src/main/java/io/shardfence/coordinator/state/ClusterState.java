@@ -59,6 +59,7 @@ public final class ClusterState implements CoordinatorView {
     public final OwnershipHistory history;
     public final Timeline timeline;
     public final DecisionHistory decisions;
+    public final DiscardedCoordinators discardedCoordinators;
     final MoveActions moves;
     final JobActions jobActions;
     private final StateContext context;
@@ -100,6 +101,7 @@ public final class ClusterState implements CoordinatorView {
         jobActions = new JobActions(this, context);
         nodes = new NodeActions(this, context);
         splits = new SplitActions(this, context);
+        discardedCoordinators = new DiscardedCoordinators(this, checkpoint);
     }
 
     /** Returns the state to which the log's first action, which carries {@code spec}, is applied. */
@@ -151,6 +153,7 @@ public final class ClusterState implements CoordinatorView {
                 .addAllTimeline(timeline.getEvents());
         decisions.saveCheckpoint(checkpoint);
         membership.saveCheckpoint(checkpoint);
+        discardedCoordinators.saveCheckpoint(checkpoint);
         copies.saveCheckpoint(checkpoint);
         moves.saveCheckpoint(checkpoint);
         jobs.saveCheckpoint(checkpoint);
@@ -244,7 +247,10 @@ public final class ClusterState implements CoordinatorView {
             case RECORD_COPY_RATE -> ActionResult.of(recordCopyRate(action.getRecordCopyRate()));
             case REDEEM_TOKEN -> ActionResult.of(getTokenRedemptions().redeemToken(action.getRedeemToken()));
             case SPLIT -> ActionResult.of(splits.splitChunks(action.getSplit()));
-            case RECORD_TIME -> ActionResult.of(holds.recordAges(action.getHoldAgesList()));
+            case RECORD_TIME -> {
+                discardedCoordinators.addUnmatched(action.getUnmatchedCoordinatorsList());
+                yield ActionResult.of(holds.recordAges(action.getHoldAgesList()));
+            }
             case CLOSE_MOVE -> ActionResult.of(moves.closeMove(action.getCloseMove()));
             case COMMIT_JOB -> ActionResult.of(jobActions.commitJob(action.getCommitJob()));
             case STOP -> commands.executeCommand(action.getStop(), action);
