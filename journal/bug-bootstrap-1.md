@@ -47,4 +47,4 @@ No row was destroyed: after a `stop`, `snapshot --shard` of the intact shard sav
 | `export` refuses while a shard is forming | After an ordinary new bootstrap all shards stay forming, and `export` is the remedy. |
 | A new cluster serves only once all its shards have formed | One absent server would keep every new cluster down. It also misses a shard that the file lacks. |
 
-None was built. Expected to fail: `coordinatorHearsAnOldServerAfterEmptyOnesHaveFormedTheirShards`.
+`export` has since been fixed, and the last option was tried: see [bootstrap-3](bug-bootstrap-3.md).

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ClusterRows;
+import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.OwnershipCheck;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowSource;
 import io.shardfence.api.data.ShardfenceClient;
@@ -18,6 +20,9 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.httpapi.RowLineWriter;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.TopologyQuery;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -93,11 +98,34 @@ public final class ExportCommand extends ClusterCommand {
         ByteString key = selection.key();
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             ClusterRows rows = new ClusterRows(client);
-            return writeRows(
-                    key != null
-                            ? writer -> rows.readKeys(List.of(key), writer)
-                            : writer ->
-                                    rows.readPositions(selection.firstPosition(), selection.lastPosition(), writer));
+            return writeRows(writer -> {
+                if (key != null) {
+                    rows.readKeys(List.of(key), writer);
+                } else {
+                    rows.readPositions(selection.firstPosition(), selection.lastPosition(), writer);
+                }
+                checkOwnership(client, selection);
+            });
+        }
+    }
+
+    /** Follows the reads, so that it also hears a shard that became available for them. */
+    private void checkOwnership(ShardfenceClient client, Selection selection) throws InterruptedException {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setTopology(TopologyQuery.getDefaultInstance())
+                .build();
+        Topology topology = Failures.awaitResult(
+                        client.sendAdminRequest(request, OwnershipCheck.REPLY_TIMEOUT), "read the topology")
+                .getTopology();
+        // An export works without the coordinators.
+        int shardCount = topology.getShardsCount() > 0
+                ? topology.getShardsCount()
+                : getClusterFile().toSpec().getTopology().getShardsCount();
+        OwnershipCheck check = new OwnershipCheck(shardCount, client::readOwnership);
+        check.requireSingleOwner(selection.firstPosition(), selection.lastPosition(), getTimeout());
+        if (!check.listSilentShards().isEmpty()) {
+            printNotice("warning: the shards " + check.listSilentShards()
+                    + " did not list their chunks, so a second owner of the exported positions cannot be excluded");
         }
     }
 

@@ -21,6 +21,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.PositionRange;
 import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.Topology;
@@ -146,13 +147,25 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     private List<PositionRange> listRanges(AdminClient admin, StatusReply status, SalvageSources sources) {
-        if (!status.getIdleReason().equals(ClusterState.ROLLBACK_REASON)) {
+        if (!status.getIdleReason().equals(ClusterState.ROLLBACK_REASON) && !isOfLostHistory(admin, sources)) {
             return OwnedRanges.readFromMap(admin, shard);
         }
         warnings.add(
                 "the coordinator has lost committed entries, so the file has the chunks that the shard itself claims;"
                         + " a chunk that was moving may be in two shards' files, or in none");
         return OwnedRanges.readFromReplica(sources.listReaders().get(0));
+    }
+
+    /** A forming shard has had no directive, so any chunk that it claims is from a history that the coordinators lack. */
+    private boolean isOfLostHistory(AdminClient admin, SalvageSources sources) {
+        // The shard may form between the first two conditions.
+        return isForming(admin)
+                && !OwnedRanges.readFromReplica(sources.listReaders().get(0)).isEmpty()
+                && isForming(admin);
+    }
+
+    private boolean isForming(AdminClient admin) {
+        return admin.getCurrentTopology().getShards(shard).getStatus() == ShardStatus.SHARD_STATUS_FORMING;
     }
 
     /** The file gets its name only if {@code finalCheck} throws nothing. */
