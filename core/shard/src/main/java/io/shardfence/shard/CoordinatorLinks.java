@@ -26,13 +26,13 @@ final class CoordinatorLinks implements Network {
 
     private final Environment env;
     private final ShardDirectory directory;
-    private final List<NodeInfo> clusterFileNodes;
     private final RelayFlood flood;
     private final Map<Integer, Long> acknowledgementTimesMs = new TreeMap<>();
     private final Map<Integer, ShardReport> relayedReports = new TreeMap<>();
     /** The cluster file's coordinators that were added after the topology. They may have replaced all others while this server was down. */
     private List<NodeInfo> newerCoordinators = List.of();
 
+    private List<NodeInfo> clusterFileNodes;
     private long leaderAcknowledgementMs;
     private int relayedHeartbeatCount;
 
@@ -64,6 +64,11 @@ final class CoordinatorLinks implements Network {
         env.network()
                 .setNodes(Stream.concat(nodes.stream(), newerCoordinators.stream())
                         .toList());
+    }
+
+    void setClusterFileNodes(List<NodeInfo> nodes) {
+        clusterFileNodes = nodes;
+        setNodes(directory.getTopology().getNodesList());
     }
 
     /** Successive relayed heartbeats go by way of the replicas of successive {@code hostedShards}. */

@@ -26,6 +26,7 @@ import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HealthProbe;
 import io.shardfence.protocol.wire.HealthProbeReply;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.RebuildStatus;
 import io.shardfence.protocol.wire.Relay;
@@ -154,6 +155,11 @@ public final class ServerNode implements Endpoint {
 
     public Topology getTopology() {
         return server.directory().getTopology();
+    }
+
+    /** The server also contacts those coordinators in {@code nodes} that were added after its topology. */
+    public void setClusterFileNodes(List<NodeInfo> nodes) {
+        coordinatorLinks.setClusterFileNodes(nodes);
     }
 
     /** Without {@code workers}, the server refuses to upload or load backups. */

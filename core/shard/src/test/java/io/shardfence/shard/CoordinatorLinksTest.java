@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class CoordinatorLinksTest {
@@ -27,7 +28,21 @@ class CoordinatorLinksTest {
         assertThat(listHeartbeatReceivers(2, 3)).containsExactly(3);
     }
 
+    @Test
+    void runningServerContactsTheNewCoordinatorOfItsChangedClusterFile() {
+        assertThat(listHeartbeatReceivers(
+                        2,
+                        2,
+                        links -> links.setClusterFileNodes(createTopology(3).getNodesList())))
+                .containsExactlyInAnyOrder(2, 3);
+    }
+
     private List<Integer> listHeartbeatReceivers(int clusterFileCoordinator, int storedCoordinator) {
+        return listHeartbeatReceivers(clusterFileCoordinator, storedCoordinator, links -> {});
+    }
+
+    private List<Integer> listHeartbeatReceivers(
+            int clusterFileCoordinator, int storedCoordinator, Consumer<CoordinatorLinks> afterStart) {
         List<Integer> receivers = new ArrayList<>();
         for (int node : List.of(2, 3)) {
             network.connect(node, scheduler.createProcess()).addEndpoint((peer, message) -> receivers.add(node));
@@ -37,6 +52,7 @@ class CoordinatorLinksTest {
                 network.connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE), directory);
         directory.setTopology(createTopology(storedCoordinator));
         links.setNodes(directory.getTopology().getNodesList());
+        afterStart.accept(links);
 
         links.sendHeartbeat(ServerHeartbeat.newBuilder(), List.of());
         scheduler.runFor(100);

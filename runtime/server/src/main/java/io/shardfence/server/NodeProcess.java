@@ -14,6 +14,7 @@ import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -214,6 +216,7 @@ public final class NodeProcess {
                 server.recordStoreReplacement();
             }
             server.start();
+            watchClusterFile(runtime, server::setClusterFileNodes);
             return new NodeContext(
                     file, node, runtime, client, server.getRaftHost(), server, null, server::getTopology, security);
         }
@@ -235,6 +238,7 @@ public final class NodeProcess {
         runtime.addEndpoint(coordinator);
         coordinator.enableStoreReplacement(replacement);
         coordinator.start();
+        watchClusterFile(runtime, nodes -> env.network().setNodes(listNewerNodes(nodes, coordinator.getTopology())));
         return new NodeContext(
                 file,
                 node,
@@ -245,6 +249,16 @@ public final class NodeProcess {
                 coordinator,
                 coordinator::getTopology,
                 security);
+    }
+
+    private void watchClusterFile(Executor logicExecutor, Consumer<List<NodeInfo>> listener) {
+        new ClusterFileWatcher(file, nodes -> logicExecutor.execute(() -> listener.accept(nodes))).startThread();
+    }
+
+    private static List<NodeInfo> listNewerNodes(List<NodeInfo> nodes, Topology topology) {
+        int maxId =
+                topology.getNodesList().stream().mapToInt(NodeInfo::getId).max().orElse(0);
+        return nodes.stream().filter(listed -> listed.getId() > maxId).toList();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the listening socket to close.
