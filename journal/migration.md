@@ -48,6 +48,7 @@ At about 50 MiB/s, a replica of 280 GiB that has ever installed a snapshot takes
 
 - `MigrationTest` and `UpgradeTest` use a cluster that 0.2.0 wrote and that was killed under writes, in a reshard and in a snapshot. Garbage ranges and
   generation 63 are derived from it, and format 1 by changing its version.
+- `UpgradeTest` also starts killed clusters of 0.3.0, 0.5.0 and 0.6.0. The last has the sync markers of 20 bytes and no manifest marker, and adds about 14 s.
 - Run once, outside the tests: a cluster killed in a restore of 600,000 rows was migrated, resumed the restore and had every row. Release 0.2.0 refuses a migrated and a half-migrated directory.
 - Likewise: after 21 commands, among them stops, reshards, drains, pauses and aborts, `audit`, `history`, `jobs`, `moves`, the rules and the settings were equal on 0.2.0 (but
   for new fields), after the migration, and after deleting `state/` so that the new code replayed every log from its first entry.

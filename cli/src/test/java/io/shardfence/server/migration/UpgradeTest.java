@@ -86,9 +86,10 @@ class UpgradeTest {
         }
     }
 
-    @Test
-    void aClusterOfFormat5KilledWithMovesInFlightKeepsEveryRowAndGoesOnMoving() throws IOException {
-        ClusterFile file = ReleasedCluster.extractFiles("format-5-moves.zip", directory);
+    @ParameterizedTest
+    @ValueSource(strings = {"format-5-moves.zip", "format-6-moves.zip"})
+    void aClusterKilledWithMovesInFlightKeepsEveryRowAndGoesOnMoving(String archiveName) throws IOException {
+        ClusterFile file = ReleasedCluster.extractFiles(archiveName, directory);
         LocalCluster cluster = LocalCluster.startCluster(directory, LocalClusterOptions.DEFAULT);
         try (AdminClient admin = AdminClient.connect(file.path())) {
             checkRows(file.path(), "rows.tsv");
