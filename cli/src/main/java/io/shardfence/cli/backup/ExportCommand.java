@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.ClusterRows;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.HistoryCheck;
 import io.shardfence.api.backup.OwnershipCheck;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowSource;
@@ -97,6 +98,7 @@ public final class ExportCommand extends ClusterCommand {
         Selection selection = parseSelection();
         ByteString key = selection.key();
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            HistoryCheck history = HistoryCheck.beginCheck(client, getTimeout());
             ClusterRows rows = new ClusterRows(client);
             return writeRows(writer -> {
                 if (key != null) {
@@ -104,6 +106,7 @@ public final class ExportCommand extends ClusterCommand {
                 } else {
                     rows.readPositions(selection.firstPosition(), selection.lastPosition(), writer);
                 }
+                history.requireSameHistory(this::printNotice);
                 checkOwnership(client, selection);
             });
         }

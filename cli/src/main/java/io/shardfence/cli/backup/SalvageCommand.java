@@ -2,6 +2,8 @@ package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.Failures;
+import io.shardfence.api.backup.FinalCheck;
+import io.shardfence.api.backup.HistoryCheck;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.salvage.OwnedRanges;
 import io.shardfence.api.salvage.Salvage;
@@ -64,6 +66,13 @@ public final class SalvageCommand extends ClusterCommand {
 
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
+        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            return salvageShard(admin, client);
+        }
+    }
+
+    private int salvageShard(AdminClient admin, ShardfenceClient client) throws IOException, InterruptedException {
+        HistoryCheck history = HistoryCheck.beginCheck(client, getTimeout());
         Topology topology = admin.getCurrentTopology();
         if (shard < 0 || shard >= topology.getShardsCount()) {
             throw new IllegalArgumentException(
@@ -76,9 +85,12 @@ public final class SalvageCommand extends ClusterCommand {
             warnings.add(Restores.UNFINISHED_REASON);
         }
         Salvage salvage;
-        try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+        try {
             SalvageSources sources = probeReplicas(client, topology);
-            salvage = writeFile(sources, listRanges(admin, status, sources), () -> requireSameMap(admin, status));
+            salvage = writeFile(sources, listRanges(admin, status, sources), () -> {
+                history.requireSameHistory(this::printNotice);
+                requireSameMap(admin, status);
+            });
         } catch (CompletionException e) {
             throw new IOException("a replica stopped answering, so nothing was saved: " + e.getMessage(), e);
         }
@@ -131,8 +143,7 @@ public final class SalvageCommand extends ClusterCommand {
         }
     }
 
-    private SalvageSources probeReplicas(ShardfenceClient client, Topology topology)
-            throws IOException, InterruptedException {
+    private SalvageSources probeReplicas(ShardfenceClient client, Topology topology) throws InterruptedException {
         ShardInfo info = topology.getShards(shard);
         Map<String, ReplicaReader> readers = new LinkedHashMap<>();
         for (NodeInfo node : topology.getNodesList()) {
@@ -147,7 +158,14 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     private List<PositionRange> listRanges(AdminClient admin, StatusReply status, SalvageSources sources) {
-        if (!status.getIdleReason().equals(ClusterState.ROLLBACK_REASON) && !isOfLostHistory(admin, sources)) {
+        boolean isRolledBack = status.getIdleReason().equals(ClusterState.ROLLBACK_REASON);
+        if (sources.listReaders().isEmpty()) {
+            if (isRolledBack || isForming(admin)) {
+                warnings.add(
+                        "the coordinator may have lost committed entries, so the lost ranges may not be the shard's chunks");
+            }
+            return OwnedRanges.readFromMap(admin, shard);
+        } else if (!isRolledBack && !isOfLostHistory(admin, sources)) {
             return OwnedRanges.readFromMap(admin, shard);
         }
         warnings.add(
@@ -169,8 +187,8 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     /** The file gets its name only if {@code finalCheck} throws nothing. */
-    private Salvage writeFile(SalvageSources sources, List<PositionRange> ranges, Runnable finalCheck)
-            throws IOException {
+    private Salvage writeFile(SalvageSources sources, List<PositionRange> ranges, FinalCheck finalCheck)
+            throws IOException, InterruptedException {
         Path directory = Objects.requireNonNull(output.toAbsolutePath().getParent());
         Path temporaryPath = Files.createTempFile(directory, output.getFileName() + ".", ".partial");
         temporaryPath.toFile().deleteOnExit();

@@ -62,6 +62,12 @@ class SalvageRecoveryTest {
         assertThat(TestRows.readRowFile(getOutput("minority.jsonl")))
                 .isEqualTo(TestRows.readRowFile(getOutput("second.jsonl")));
 
+        cluster.killNode("server-3");
+        JsonNode absent = salvageShard(3, 1, "absent.jsonl", "3s");
+        assertThat(absent.get("lost_ranges")).map(JsonNode::asText).containsExactly("8000000000000000..100%");
+        assertThat(absent.get("warnings")).hasSize(3);
+        assertThat(getOutput("absent.jsonl")).isEmptyFile();
+
         // A removed coordinator has no quorum either, and its topology may name former replicas.
         cluster.killNode("coordinator-1");
         cluster.killNode("coordinator-2");

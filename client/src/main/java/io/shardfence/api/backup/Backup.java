@@ -77,7 +77,8 @@ public final class Backup implements Closeable {
                                 header,
                                 sink),
                         shard.getNodesCount(),
-                        path);
+                        path,
+                        () -> {});
                 cut.releaseShard(shard.getShard());
                 return path;
             });

@@ -26,7 +26,7 @@ public final class SnapshotDownload {
     private final SnapshotWriter writer;
     private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
     private SnapshotSink.@Nullable Header header;
-    private @Nullable SnapshotInfo result;
+    private boolean isComplete;
 
     /** Work that the event loop hands to the writing thread. */
     private interface Step {
@@ -42,26 +42,27 @@ public final class SnapshotDownload {
      *
      * @throws AdminException {@code rejected} if no acknowledged stop is in effect, {@code invalid} or {@code retryable}
      */
-    public static SnapshotInfo downloadSnapshot(ShardfenceClient client, int shard, Path output)
+    public static SnapshotInfo downloadSnapshot(ShardfenceClient client, int shard, Path output, FinalCheck finalCheck)
             throws IOException, InterruptedException {
         if (Files.exists(output) && !Files.isRegularFile(output)) {
             throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
         }
         DurableFiles.createDirectories(
                 Objects.requireNonNull(output.toAbsolutePath().getParent()));
-        return downloadIntoExistingDirectory((sink, attempt) -> client.streamSnapshot(shard, sink), 1, output);
+        return downloadIntoExistingDirectory(
+                (sink, attempt) -> client.streamSnapshot(shard, sink), 1, output, finalCheck);
     }
 
     /** {@code starter} gets the number of the attempt, from 1, and can choose among {@code sourceCount} sources by it. */
     static SnapshotInfo downloadIntoExistingDirectory(
-            ObjIntConsumer<SnapshotSink> starter, int sourceCount, Path output)
+            ObjIntConsumer<SnapshotSink> starter, int sourceCount, Path output, FinalCheck finalCheck)
             throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try (SnapshotWriter writer = new SnapshotWriter(output)) {
                 SnapshotDownload download = new SnapshotDownload(writer);
                 try {
                     starter.accept(download.new QueueingSink(), attempt);
-                    return download.runSteps();
+                    download.runSteps();
                 } catch (AdminException e) {
                     // Before the cut, the client has already retried for its whole timeout.
                     boolean wasInterrupted = (download.header != null || attempt < sourceCount)
@@ -69,17 +70,18 @@ public final class SnapshotDownload {
                     if (!wasInterrupted || attempt == MAX_ATTEMPT_COUNT) {
                         throw e;
                     }
+                    continue;
                 }
+                finalCheck.run();
+                return writer.commitFile(Objects.requireNonNull(download.header));
             }
         }
     }
 
-    private SnapshotInfo runSteps() throws IOException, InterruptedException {
-
-        while (result == null) {
+    private void runSteps() throws IOException, InterruptedException {
+        while (!isComplete) {
             steps.take().run();
         }
-        return result;
     }
 
     private final class QueueingSink implements SnapshotSink {
@@ -101,7 +103,7 @@ public final class SnapshotDownload {
 
         @Override
         public void onComplete() {
-            steps.add(() -> result = writer.commitFile(Objects.requireNonNull(header)));
+            steps.add(() -> isComplete = true);
         }
 
         @Override

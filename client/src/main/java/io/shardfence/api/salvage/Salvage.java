@@ -47,6 +47,10 @@ public final class Salvage {
 
     /** Each position of {@code ranges}, which ascend and include their ends, is either read or reported as lost. */
     public void writeRows(List<PositionRange> ranges) throws IOException {
+        if (replicas.isEmpty()) {
+            lostRanges.addAll(ranges);
+            return;
+        }
         for (PositionRange range : ranges) {
             RowCursor cursor = createCursor(range.getStart());
             while (cursor != null && !isBelow(range.getEnd(), cursor.getPosition())) {

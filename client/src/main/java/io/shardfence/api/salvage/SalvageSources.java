@@ -4,7 +4,6 @@ import io.shardfence.api.salvage.Salvage.ReplicaReader;
 import io.shardfence.protocol.wire.SalvagePage;
 import io.shardfence.protocol.wire.SalvageRows;
 import io.shardfence.protocol.wire.ShardQueryReply;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,10 +35,10 @@ public final class SalvageSources {
     }
 
     /** Waits up to {@code catchUpTimeout} for the proof, because a live shard has always entries that are not yet applied. */
-    public void probeReplicas(Duration catchUpTimeout) throws IOException, InterruptedException {
+    public void probeReplicas(Duration catchUpTimeout) throws InterruptedException {
         sendProbes(readersByNode.keySet());
         long startNs = System.nanoTime();
-        while (!isCurrent() && System.nanoTime() - startNs < catchUpTimeout.toNanos()) {
+        while (!answersByNode.isEmpty() && !isCurrent() && System.nanoTime() - startNs < catchUpTimeout.toNanos()) {
             Thread.sleep(PROBE_INTERVAL_MS);
             sendProbes(answersByNode.keySet());
         }
@@ -52,6 +51,9 @@ public final class SalvageSources {
 
     /** Returns a test for the pages that may lack writes which the first replica has. */
     Predicate<SalvagePage> createOlderPageFilter() {
+        if (answersByNode.isEmpty()) {
+            return page -> true;
+        }
         SalvagePage newest = sortAnswers().get(0).getValue();
         long requiredIndex = newest.hasLastRowChangeIndex() ? newest.getLastRowChangeIndex() : newest.getAppliedIndex();
         return page -> page.getAppliedIndex() < requiredIndex || ReplicaHistories.haveDiverged(page, newest);
@@ -77,7 +79,7 @@ public final class SalvageSources {
 
     /** An acknowledged write was applied by some replica, and is in the logs of a majority. Either fact can bound its index. */
     private boolean isCurrent() {
-        if (!isHistoryDecided()) {
+        if (answersByNode.isEmpty() || !isHistoryDecided()) {
             return false;
         } else if (answersByNode.size() == readersByNode.size()
                 && answersByNode.values().stream().noneMatch(SalvagePage::getReplayingLog)) {
@@ -92,14 +94,15 @@ public final class SalvageSources {
     }
 
     private boolean isHistoryDecided() {
-        return getHistories().hasWon(sortAnswers().get(0).getValue());
+        return answersByNode.isEmpty()
+                || getHistories().hasWon(sortAnswers().get(0).getValue());
     }
 
     private ReplicaHistories getHistories() {
         return new ReplicaHistories(answersByNode.values(), readersByNode.size());
     }
 
-    private void sendProbes(Collection<String> nodes) throws IOException {
+    private void sendProbes(Collection<String> nodes) {
         Map<String, CompletableFuture<ShardQueryReply>> replies = new LinkedHashMap<>();
         for (String node : nodes) {
             replies.put(node, getReader(node).readPage(SalvageRows.getDefaultInstance()));
@@ -115,10 +118,6 @@ public final class SalvageSources {
                 answersByNode.remove(node);
             }
         });
-        if (answersByNode.isEmpty()) {
-            throw new IOException(
-                    "no replica of the shard answers; start " + String.join(", ", readersByNode.keySet()));
-        }
     }
 
     private List<Map.Entry<String, SalvagePage>> sortAnswers() {

@@ -1,0 +1,103 @@
+package io.shardfence.api.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditRecord;
+import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HistoryCheckTest {
+    private final List<AuditRecord> records = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private long creationId = 7;
+    private boolean hasLeader = true;
+    private long timeUs;
+
+    @Test
+    void lossOfTheLatestAuditRecordFailsAtEveryLength() throws InterruptedException {
+        for (int recordCount = 1; recordCount <= 70; recordCount++) {
+            appendRecord();
+            HistoryCheck check = beginCheck();
+            check.requireSameHistory(notices::add);
+            records.remove(recordCount - 1);
+            assertThatThrownBy(() -> check.requireSameHistory(notices::add)).hasMessageContaining("from volumes");
+            appendRecord();
+            assertThatThrownBy(() -> check.requireSameHistory(notices::add)).hasMessageContaining("from volumes");
+        }
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void laterCommandsAndOutcomesPassInAClusterWithoutACreationId() throws InterruptedException {
+        creationId = 0;
+        HistoryCheck emptyCheck = beginCheck();
+        appendRecord();
+        HistoryCheck check = beginCheck();
+        records.set(
+                0,
+                records.get(0).toBuilder()
+                        .setOutcome(Outcomes.createRetryable("draining"))
+                        .build());
+        appendRecord();
+
+        emptyCheck.requireSameHistory(notices::add);
+        check.requireSameHistory(notices::add);
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void absentLeaderCausesAWarningAndDoesNotHideARecreation() throws InterruptedException {
+        appendRecord();
+        HistoryCheck earlierCheck = beginCheck();
+        hasLeader = false;
+        HistoryCheck laterCheck = beginCheck();
+        earlierCheck.requireSameHistory(notices::add);
+        laterCheck.requireSameHistory(notices::add);
+        assertThat(notices).hasSize(2);
+
+        creationId++;
+        assertThatThrownBy(() -> laterCheck.requireSameHistory(notices::add)).hasMessageContaining("created again");
+    }
+
+    private HistoryCheck beginCheck() throws InterruptedException {
+        return HistoryCheck.beginCheck(
+                (request, timeout) ->
+                        CompletableFuture.completedFuture(answerRequest(request).build()),
+                Duration.ofMinutes(1));
+    }
+
+    private void appendRecord() {
+        records.add(AuditRecord.newBuilder()
+                .setCommand(Command.newBuilder().setId("command-" + records.size()))
+                .setTimeUs(++timeUs)
+                .build());
+    }
+
+    private AdminReply.Builder answerRequest(AdminRequest request) {
+        if (request.hasTopology()) {
+            return AdminReply.newBuilder()
+                    .setTopology(Topology.newBuilder().setVersion(1).setCreationId(creationId));
+        } else if (!hasLeader) {
+            return AdminReply.newBuilder().setError(Outcomes.createRetryable("no leader"));
+        }
+        int index = Integer.parseInt(request.getAudit().getCursor());
+        AuditReply.Builder page = AuditReply.newBuilder();
+        if (index < records.size()) {
+            page.addCommands(records.get(index));
+        }
+        if (index + 1 < records.size()) {
+            page.setNext(String.valueOf(index + 1));
+        }
+        return AdminReply.newBuilder().setAudit(page);
+    }
+}
