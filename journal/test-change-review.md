@@ -312,3 +312,15 @@ It also read the restorations of the previous section, all of which only add con
 | `SyncOrderTest` ends its recording at the callback, and requires the exact count of rewritten bytes | **Stricter.** A sync after the callback no longer counts. |
 | `SegmentedLogStoreTest` | **Stricter.** It only gains cases. |
 | `DuplicateProcessTest` pauses a node with `pauseNode` | **As strict.** It sends the same signal, and also waits until the process has stopped. |
+
+## From 0.6.1 to 0.6.2
+
+**Method.** The same model read the diff of every other test that lost lines between 258b42cb and 61628cd4. It ran none of them.
+
+**Result.** None is weaker.
+
+| Change | Verdict |
+|---|---|
+| `LaterNodeTest.laterCoordinatorTakesOver…` is replaced | **Follows [the fix](bug-suspend-1.md).** Its faults now run under either leader, and every restored coordinator must keep a later stop. The expected failure moves to a coordinator that no leader has heard. |
+| `SegmentedLogStoreTest` no longer expects upgrade-3 | **Stricter.** It requires the report of the truncation. |
+| `BackupAfterRollbackTest`, `UpgradeTest` and its fixture's script | **As strict.** They share their setup with a new case, and the earlier fixture is unchanged. |
