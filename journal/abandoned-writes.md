@@ -40,7 +40,7 @@ write begins later still, and arrives at a time above T. A leader lets an attemp
 entered, and otherwise asks for a newer T.
 
 - Writes of earlier leaders count as having arrived when this leader saw the first write of its term.
-- A move needs nothing new: an attempt that passes the check of the map version was sent after the chunk arrived.
+- Writes of earlier owners count as having arrived when this leader saw the first write after the shard's last commit of a move. The check of the map version was [wrongly](bug-socket-3.md) taken to suffice.
 - A lower sequence of the same session began earlier, so it is no conflict. That keeps one router's pipelines free of confirmations. A router therefore parses a
   command only after one more poll, which shows any close that preceded it ([clients-5](bug-clients-5.md)).
 - The table of recent writes is exact for 65,536 keys. An eviction costs a confirmation, never safety.

@@ -57,6 +57,8 @@ The medians of 0.6.0 were 0.53 s at 40 ms and 1.53 s at 80 ms. By reading, a rou
 **What remains.** Until there is output, a stream cannot be told from a closed socket on a link of that speed. Without a probe, its first conflicting writes therefore fail after a stall, and from a round trip of about 30 ms, where ten intervals exceed the leader's limit.
 At 300 ms, two intervals exceed a write's timeout, so probes do not suffice either.
 With a stall of 0.4 s before the first conflict, 208 and 209 of 750 writes failed at 150 ms, and none at 100 and 120 ms (proof-3).
+The round trip is the kernel's estimate, which includes a client's delayed acknowledgements. At about 20 writes of 60 to 100 kB a second it reached 21 ms on loopback, and 5 of 8 rounds had errors (socket-2, found by a model testing the clients).
+The minimum of the estimates would avoid that, but would shorten the proofs on a link whose delay grows, and shorter proofs have twice lost writes. It was not tried.
 
 **Tests.** Those of streams in `CloseDetectorTest`, and `AbandonedWriteTest.writeBesideAConstantWriterOfItsKeyNeedsOneProof` and `writeThatGetsNoProofFailsDefinitely`.
 

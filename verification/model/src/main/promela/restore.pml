@@ -4,6 +4,9 @@
  *
  * A directive is the version of the restore record that it lists. The term fence applies directives
  * in order, so a shard may skip to any version that the coordinator has had.
+ *
+ * The cluster may be emptied and created again once, beside running restorers. A begin chooses a
+ * random version, which is modelled as one that no creation has used.
  */
 
 #include "checks.pml"
@@ -23,11 +26,14 @@ mtype = {
   load_before_fence,     /* a restore checks and loads before every shard has its token */
   former_restorer_loads, /* a shard that serves users also serves a restore */
   unversioned_begin,     /* a delayed begin fences a cluster that serves again */
+  version_is_a_count,    /* a recreated cluster uses the same versions again */
   resume_skips_check     /* a resumed restore loads although no run has found the cluster empty */
 };
 mtype = { idle, hasRead, hasBegun, checking, loading, ended };
 
 byte version;
+byte initialVersion; /* stands for version 0 of the present creation */
+bool isRecreated;
 bool isUnfinished, isFinished;
 bool isLoadingStage;
 byte tokens[3 * RESTORERS + 2]; /* by version */
@@ -59,10 +65,28 @@ inline BeginRestore(id) {
 
 inline EndRestore(finishes) {
   printf("STEP EndRestore finishes=%d\n", finishes);
-  markGoal(ResumedRestoreFinishes, finishes && version > 2);
+  markGoal(ResumedRestoreFinishes, finishes && version > initialVersion + 2);
   version++;
   isUnfinished = false;
   isFinished = finishes
+}
+
+inline RecreateCluster() {
+  printf("STEP RecreateCluster\n");
+  version = (HAS_RACE(version_is_a_count) -> 0 : version + 1);
+  initialVersion = version;
+  isRecreated = true;
+  isUnfinished = false;
+  isFinished = false;
+  isLoadingStage = false;
+  hasLoadingBegun = false;
+  FOR_EACH(index, 3 * RESTORERS + 2) { tokens[index] = 0 }
+  FOR_EACH(index, SHARDS) {
+    shardVersions[index] = version;
+    hasRow[index] = false;
+    hasUserRow[index] = false;
+    isDeleted[index] = false
+  }
 }
 
 /* ---- Shard: ShardState.isCurrentRestoreToken ---- */
@@ -106,7 +130,7 @@ inline Delete(shard) {
 
 proctype RestoreCommand(byte id) {
   do
-  :: ACTION(me.step == idle && (version == 0 || isUnfinished),
+  :: ACTION(me.step == idle && (version == initialVersion || isUnfinished),
          me.token = version + 1;
          me.mayLoad = isLoadingStage || (HAS_RACE(resume_skips_check) && isUnfinished);
          me.step = hasRead)
@@ -116,12 +140,12 @@ proctype RestoreCommand(byte id) {
          me.step = (me.mayLoad -> loading : checking))
   :: ACTION(canCheck(0) && isEmpty(0), me.emptyShards = me.emptyShards | BIT(0))
   :: ACTION(canCheck(1) && isEmpty(1), me.emptyShards = me.emptyShards | BIT(1))
-  :: ACTION(((canCheck(0) && !isEmpty(0)) || (canCheck(1) && !isEmpty(1))) && me.token == version,
+  :: ACTION(((canCheck(0) && !isEmpty(0)) || (canCheck(1) && !isEmpty(1))) && isUnfinished && me.token == version,
          EndRestore(false); me.step = ended)
   :: ACTION(me.step == checking && me.emptyShards == 3, me.token++; me.mayLoad = true; me.step = hasRead)
   :: ACTION(canLoad(0), Load(id, 0))
   :: ACTION(canLoad(1), Load(id, 1))
-  :: ACTION(me.step == loading && me.loadedShards == 3 && me.token == version, EndRestore(true); me.step = ended)
+  :: ACTION(me.step == loading && me.loadedShards == 3 && isUnfinished && me.token == version, EndRestore(true); me.step = ended)
   od
 }
 
@@ -136,11 +160,19 @@ proctype Shard(byte shard) {
   od
 }
 
+proctype Operator() {
+  byte index;
+  do
+  :: ACTION(!isRecreated && version > 0, RecreateCluster(); index = 0)
+  od
+}
+
 init {
   byte index;
   atomic {
     CONFIGURE;
     FOR_EACH(index, RESTORERS) { run RestoreCommand(index) }
     FOR_EACH(index, SHARDS) { run Shard(index) }
+    run Operator()
   }
 }

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.backup.BackupCut;
+import io.shardfence.api.backup.BackupSet;
+import io.shardfence.api.backup.Restore;
+import io.shardfence.api.backup.RestoreSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
@@ -22,12 +25,14 @@ import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.StatusReply;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -174,6 +179,50 @@ class BackupAfterRollbackTest {
     }
 
     @Test
+    void backupThatOutlivesItsClusterAddsNoEmptyOne() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        String savedId = runBackup().get("backup").asText();
+
+        try (Repository repository = openRepository();
+                ShardfenceClient client = TestRows.connectClient(cluster)) {
+            RepositoryBackup backup =
+                    new RepositoryBackup(cluster.getAdmin(), client, repository, Duration.ofMinutes(1), notice -> {});
+            assertThatThrownBy(() -> backup.addBackup(false, cut -> {
+                        assertThatCode(() -> restoreVolumes(nodes)).doesNotThrowAnyException();
+                        return takeCut(cut);
+                    }))
+                    .hasMessageContaining("this cluster has no rows");
+            assertThat(new Catalog(repository).listBackupIds()).containsExactly(savedId);
+        }
+    }
+
+    @Test
+    void restoreThatOutlivesItsClusterDoesNotEndTheNextOne() throws Exception {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        Path output = directory.resolve("snapshots");
+        cluster.runJson(0, "backup", "--output", output.toString());
+        BackupSet backup = BackupSet.verifyDirectory(output);
+        restoreVolumes(nodes);
+
+        RestoreSource interrupted = replaceLoad(backup, () -> {
+            throw new IllegalStateException("interrupted");
+        });
+        RestoreSource outliving = replaceLoad(backup, () -> {
+            restoreVolumes(nodes);
+            assertThatThrownBy(() -> restoreBackup(interrupted)).hasMessage("interrupted");
+            return null;
+        });
+
+        assertThatThrownBy(() -> restoreBackup(outliving)).hasMessageStartingWith("retryable: ");
+        assertThat(restoreBackup(backup)).isEqualTo(Restore.Result.RESUMED);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(Map.of("added", "saved"));
+    }
+
+    @Test
     void restoreIntoACloneKeepsThePinOfTheOriginal() throws IOException {
         List<String> nodes = List.of("coordinator-1", "server-1");
         TestRows.writeRows(cluster, Map.of("added", "saved"));
@@ -273,6 +322,20 @@ class BackupAfterRollbackTest {
         assertThat(cluster.getAdmin().getStatus().hasLastBackup()).isFalse();
         assertThat(runBackup().get("incremental").asBoolean()).isFalse();
         assertBackupEqualsCluster();
+    }
+
+    private static RestoreSource replaceLoad(BackupSet backup, Callable<?> load) {
+        return (RestoreSource) Proxy.newProxyInstance(
+                RestoreSource.class.getClassLoader(),
+                new Class<?>[] {RestoreSource.class},
+                (proxy, method, arguments) ->
+                        method.getName().equals("loadRows") ? load.call() : method.invoke(backup, arguments));
+    }
+
+    private Restore.Result restoreBackup(RestoreSource backup) throws IOException, InterruptedException {
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            return Restore.restoreBackup(cluster.getAdmin(), client, backup);
+        }
     }
 
     private StatusReply takeCut(BackupCut cut) throws InterruptedException {

@@ -9,7 +9,11 @@ import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.Credentials;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.StandardConstants;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -82,6 +86,31 @@ class RespHalfCloseTest {
             sendIncompleteScript(credentials, "TLSv1.2", transport);
 
             assertThatThrownBy(transport.getInputStream()::readAllBytes).isInstanceOf(IOException.class);
+        }
+    }
+
+    /** The engine that supports a half-close would refuse these names, which Docker Compose and Kubernetes use. */
+    @Test
+    void tlsClientMayNameAHostWithAnUnderscoreOrAFinalDot() throws IOException {
+        Credentials credentials = cluster.restartWithCredentials().getCredentials();
+        for (String host : List.of("db_1", "db.example.test.")) {
+            try (SSLSocket socket = (SSLSocket) credentials
+                    .createClientSslContext()
+                    .getSocketFactory()
+                    .createSocket(
+                            cluster.getFirstServer().host(),
+                            cluster.getFirstServer().respPort())) {
+                SSLParameters parameters = socket.getSSLParameters();
+                parameters.setServerNames(
+                        List.of(new SNIServerName(StandardConstants.SNI_HOST_NAME, host.getBytes(US_ASCII)) {}));
+                socket.setSSLParameters(parameters);
+
+                socket.getOutputStream().write(("AUTH " + credentials.readRespPassword() + "\r\n").getBytes(US_ASCII));
+
+                assertThat(socket.getInputStream().readNBytes(5))
+                        .asString(US_ASCII)
+                        .isEqualTo("+OK\r\n");
+            }
         }
     }
 

@@ -5,7 +5,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.HttpApi;
-import io.shardfence.protocol.Defaults;
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.AdminReply;
@@ -21,7 +21,6 @@ import io.shardfence.protocol.wire.DrainCommand;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.HistoryQuery;
 import io.shardfence.protocol.wire.HistoryReply;
-import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobQuery;
 import io.shardfence.protocol.wire.JobsReply;
@@ -47,7 +46,6 @@ import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.StepDownReply;
 import io.shardfence.protocol.wire.StepDownRequest;
 import io.shardfence.protocol.wire.StopCommand;
-import io.shardfence.protocol.wire.StopIds;
 import io.shardfence.protocol.wire.TopChunksQuery;
 import io.shardfence.protocol.wire.TopChunksReply;
 import io.shardfence.protocol.wire.Topology;
@@ -144,13 +142,9 @@ public final class AdminClient implements AutoCloseable {
                     .setOutcome(status.getError())
                     .build();
         }
-        StopIds.Builder observed = StopIds.newBuilder();
-        for (Hold candidate : status.getStatus().getHoldsList()) {
-            if (candidate.getName().equals(hold.isEmpty() ? Defaults.HOLD_NAME : hold)) {
-                observed.addStopIds(candidate.getStopId());
-            }
-        }
-        StartCommand.Builder start = StartCommand.newBuilder().setHold(hold).setObservedHolds(observed);
+        StartCommand.Builder start = StartCommand.newBuilder()
+                .setHold(hold)
+                .setObservedHolds(ObservedHolds.listStopIds(status.getStatus(), hold));
         return withElapsedTime(startNs)
                 .executeCommand(Command.newBuilder().setId(id).setStart(start).build());
     }

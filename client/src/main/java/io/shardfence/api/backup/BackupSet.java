@@ -110,11 +110,7 @@ public final class BackupSet implements RestoreSource {
 
     private List<RowSource> listRowSources() {
         return snapshots.stream()
-                .<RowSource>map(expected -> consumer -> {
-                    if (!SnapshotReader.readSnapshot(expected.path(), consumer).equals(expected)) {
-                        throw Failures.createRejected(expected.path() + " changed after it was verified");
-                    }
-                })
+                .<RowSource>map(expected -> consumer -> SnapshotReader.readVerifiedSnapshot(expected, consumer))
                 .toList();
     }
 

@@ -16,6 +16,7 @@ import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.RestoreState;
 import java.io.IOException;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Loads a backup into an empty cluster with any number of shards and chunks. From its first row until its last, the
@@ -30,6 +31,8 @@ public final class Restore {
     private final String id;
     /** The prefix of the ids of this run's other commands. */
     private final String runId = "restore-" + UUID.randomUUID();
+    /** Makes this run's tokens differ from those of any run in an earlier creation of the cluster. */
+    private final int skippedVersionCount = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
     /** What a successful restore had to do. */
     public enum Result {
@@ -93,12 +96,12 @@ public final class Restore {
         RestoreStage stage = resuming ? latest.getStage() : RestoreStage.RESTORE_STAGE_CHECKING;
         backup.pinBackup(resuming && latest.getBackup().equals(backup.getDigest()));
         Failures.requireOk(beginRestore(latest.getVersion(), stage));
-        long token = latest.getVersion() + 1;
+        long token = getNextToken(latest.getVersion());
         if (stage == RestoreStage.RESTORE_STAGE_CHECKING) {
             requireEmptyCluster(client, token);
             stage = RestoreStage.RESTORE_STAGE_LOADING;
             requireLaterStep(beginRestore(token, stage));
-            token++;
+            token = getNextToken(token);
         }
         try (ShardfenceClient loader = client.connectForRestore(token)) {
             if (stage == RestoreStage.RESTORE_STAGE_LOADING) {
@@ -122,14 +125,19 @@ public final class Restore {
         return !reply.hasError();
     }
 
-    /** After an OK, every shard requires the restore token {@code expectedVersion + 1}. */
+    private long getNextToken(long expectedVersion) {
+        return expectedVersion + 1 + skippedVersionCount;
+    }
+
+    /** After an OK, every shard requires the token of {@link #getNextToken}. */
     private Outcome beginRestore(long expectedVersion, RestoreStage stage) {
         String source = backup.getLocation();
         Command.Builder begin = Command.newBuilder().setId(runId + "-begin-" + expectedVersion);
         begin.getBeginRestoreBuilder()
                 .setBackup(backup.getDigest())
                 .setSource(source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH)))
-                .setExpectedVersion(expectedVersion);
+                .setExpectedVersion(expectedVersion)
+                .setSkippedVersionCount(skippedVersionCount);
         if (stage != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
             begin.getBeginRestoreBuilder().setStage(stage);
         }

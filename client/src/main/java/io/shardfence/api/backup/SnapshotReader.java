@@ -48,7 +48,21 @@ public final class SnapshotReader {
     /** Reads and checks the whole file, and throws if it is truncated or corrupt. */
     public static SnapshotInfo readSnapshot(Path path, RowConsumer consumer) throws IOException, InterruptedException {
         try (FileChannel channel = FileChannel.open(path)) {
-            return new SnapshotReader(path, channel).readBlocks(consumer);
+            SnapshotReader reader = new SnapshotReader(path, channel);
+            return reader.readRows(reader.readHeader(), consumer);
+        }
+    }
+
+    /** Reads a file again. Each block's checksum also covers the header, so no row of a file that has replaced it is passed on. */
+    static void readVerifiedSnapshot(SnapshotInfo expected, RowConsumer consumer)
+            throws IOException, InterruptedException {
+        try (FileChannel channel = FileChannel.open(expected.path())) {
+            SnapshotReader reader = new SnapshotReader(expected.path(), channel);
+            Header header = reader.readHeader();
+            if (!header.equals(expected.header())
+                    || !reader.readRows(header, consumer).equals(expected)) {
+                throw Failures.createRejected(expected.path() + " changed after it was verified");
+            }
         }
     }
 
@@ -66,8 +80,7 @@ public final class SnapshotReader {
         }
     }
 
-    private SnapshotInfo readBlocks(RowConsumer consumer) throws IOException, InterruptedException {
-        Header header = readHeader();
+    private SnapshotInfo readRows(Header header, RowConsumer consumer) throws IOException, InterruptedException {
         subject = "shard " + header.shard() + " (" + path.getFileName() + ")";
         ChunkSpace space = new ChunkSpace(header.chunkCount());
         ByteBuffer payload = readBlock(SnapshotFormat.MAX_ROWS_BYTES);

@@ -48,6 +48,19 @@ class BackupSetTest {
     }
 
     @Test
+    void fileThatIsReplacedAfterItsVerificationYieldsNoRow() throws Exception {
+        SnapshotInfo verified =
+                BackupSet.verifyDirectory(directory).getSnapshots().get(1);
+        Files.delete(getPath(1));
+        writeSnapshot(createHeader(1, "cluster", 7, List.of("next-stop"), 1, 2), createRows(1, 4));
+        List<ByteString> keys = new ArrayList<>();
+
+        assertThatThrownBy(() -> SnapshotReader.readVerifiedSnapshot(verified, (key, value) -> keys.add(key)))
+                .hasMessageContaining("changed after it was verified");
+        assertThat(keys).isEmpty();
+    }
+
+    @Test
     void rowsOfTheLargestSizeSurviveAcrossBlocks() throws Exception {
         List<Row> expected = createRows(1, Limits.MAX_VALUE_BYTES);
         SnapshotInfo written = writeSnapshot(createHeader(1), expected);

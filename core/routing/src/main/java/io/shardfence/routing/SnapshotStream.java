@@ -118,7 +118,7 @@ final class SnapshotStream {
                         space.chunkCount(),
                         stopIds,
                         status.getMapVersion(),
-                        status.getTimeUs(),
+                        statusBefore.getTimeUs(),
                         space.refineRanges(
                                 opened.reply().getChunksList(), opened.reply().getChunkCount()),
                         restoreVersion));

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class SnapshotStreamTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final List<String> events = new ArrayList<>();
+    private long statusTimeUs;
+    private long headerTimeUs;
 
     @BeforeEach
     void startStream() {
@@ -29,6 +31,7 @@ class SnapshotStreamTest {
             @Override
             public void onOpen(Header header) {
                 events.add("open " + header.stopIds());
+                headerTimeUs = header.timeUs();
             }
 
             @Override
@@ -169,6 +172,13 @@ class SnapshotStreamTest {
         assertThat(events).containsExactly("OUTCOME_STATUS_REJECTED");
     }
 
+    @Test
+    void timeOfTheHeaderPrecedesTheCut() {
+        openStream();
+
+        assertThat(headerTimeUs).isEqualTo(1);
+    }
+
     private void openStream() {
         sendStatus(createHold("a", true));
         answerQuery(ShardQueryReply.newBuilder());
@@ -187,7 +197,10 @@ class SnapshotStreamTest {
     }
 
     private void sendStatus(Hold... holds) {
-        StatusReply.Builder status = StatusReply.newBuilder().setShardCount(2).addAllHolds(List.of(holds));
+        StatusReply.Builder status = StatusReply.newBuilder()
+                .setShardCount(2)
+                .setTimeUs(++statusTimeUs)
+                .addAllHolds(List.of(holds));
         cluster.sendAdminReply(
                 cluster.takeNext(cluster.adminRequests), AdminReply.newBuilder().setStatus(status));
     }

@@ -43,17 +43,17 @@ final class LateWriteGuard {
         final PendingOperation pending;
         final long keyHash;
         final long arrivalTime;
-        final long termStartTime;
+        final long ownershipTime;
         final Consumer<PendingOperation> onPass;
         long confirmedTime;
         /** The ticks for which a confirmed attempt has waited behind this one. */
         int blockingTickCount;
 
-        Attempt(PendingOperation pending, long arrivalTime, long termStartTime, Consumer<PendingOperation> onPass) {
+        Attempt(PendingOperation pending, long arrivalTime, long ownershipTime, Consumer<PendingOperation> onPass) {
             this.pending = pending;
             this.keyHash = Positions.hashWholeKey(pending.operation().getKey());
             this.arrivalTime = arrivalTime;
-            this.termStartTime = termStartTime;
+            this.ownershipTime = ownershipTime;
             this.onPass = onPass;
         }
 
@@ -68,11 +68,11 @@ final class LateWriteGuard {
     }
 
     /**
-     * Passes the write to {@code onPass}, now or later, or refuses it. The writes that earlier leaders passed arrived
-     * before the logical time {@code termStartTime}.
+     * Passes the write to {@code onPass}, now or later, or refuses it. The writes that earlier leaders or owners passed arrived
+     * before the logical time {@code ownershipTime}.
      */
-    void admitWrite(PendingOperation pending, long termStartTime, Consumer<PendingOperation> onPass) {
-        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), termStartTime, onPass);
+    void admitWrite(PendingOperation pending, long ownershipTime, Consumer<PendingOperation> onPass) {
+        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
         setConfirmedTime(attempt, pending.confirmedTime());
         ByteString key = pending.operation().getKey();
         if (!queues.containsKey(key) && canPass(attempt)) {
@@ -88,10 +88,7 @@ final class LateWriteGuard {
         }
     }
 
-    /**
-     * As {@link #admitWrite}, for a write that nobody can confirm, so it never waits. The writes that earlier leaders or owners
-     * passed arrived before {@code ownershipTime}.
-     */
+    /** As {@link #admitWrite}, for a write that nobody can confirm, so it never waits. */
     void admitAbandonedWrite(PendingOperation pending, long ownershipTime, Consumer<PendingOperation> onPass) {
         Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
         setConfirmedTime(attempt, pending.operation().getAbandonmentTime());
@@ -169,7 +166,7 @@ final class LateWriteGuard {
 
     private boolean canPass(Attempt attempt) {
         Operation write = attempt.pending.operation();
-        return attempt.confirmedTime >= attempt.termStartTime
+        return attempt.confirmedTime >= attempt.ownershipTime
                 && attempt.confirmedTime
                         >= recentWrites.getConflictTime(attempt.keyHash, write.getSession(), write.getSequence());
     }

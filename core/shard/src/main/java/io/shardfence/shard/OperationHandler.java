@@ -202,11 +202,13 @@ final class OperationHandler {
         long term = replica.getTerm();
         updateGuardTimes();
         LateWriteGuard guard = server.replies().getWriteGuard();
+        // A sender adopts a map version at once, so a current version does not show that its caller still waited after
+        // a move.
+        long ownershipTime = Math.max(termStartTime, mapChangeTime);
         if (pending.operation().hasAbandonmentTime()) {
-            guard.admitAbandonedWrite(
-                    pending, Math.max(termStartTime, mapChangeTime), passed -> addWrite(passed, term));
+            guard.admitAbandonedWrite(pending, ownershipTime, passed -> addWrite(passed, term));
         } else {
-            guard.admitWrite(pending, termStartTime, passed -> addWrite(passed, term));
+            guard.admitWrite(pending, ownershipTime, passed -> addWrite(passed, term));
         }
     }
 

@@ -264,6 +264,8 @@ public enum Race implements KnownRace {
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     RESUME_SKIPS_CHECK(Bounds.THREE_RESTORERS, "UserRowsAreKept", "A resumed restore skips the check for rows."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),
+    VERSION_IS_A_COUNT(
+            Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A recreated cluster reuses its restore tokens."),
     UNVERSIONED_BEGIN(
             Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A delayed begin resumes a restore that has ended.");
 

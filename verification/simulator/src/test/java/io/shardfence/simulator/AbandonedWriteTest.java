@@ -11,6 +11,9 @@ import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.LinkProfile;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.routing.Caller;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +127,38 @@ class AbandonedWriteTest {
         moveAllChunks(recipient);
 
         assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.UNAVAILABLE);
+    }
+
+    /** A router that was paused may learn the new map version before it reads the close of its caller. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void attemptWithANewMapVersionAndAnOldTimeDoesNotUndoAWriteAtTheFormerOwner(int shardOffset) {
+        router.client().pollServerTimes();
+        simulation.getScheduler().runFor(100);
+        expectNextWriteToSurvive(otherRouter);
+        int chunk = new ChunkSpace(16).getChunk(Positions.hashKey(KEY));
+        int owner = IntStream.range(0, 3)
+                .filter(shard -> simulation.getCommittedState().getChunks(shard).contains(chunk))
+                .findFirst()
+                .orElseThrow();
+        moveAllChunks((owner + shardOffset) % 3);
+
+        List<Operation> attempts = new ArrayList<>();
+        network.addFilter((sender, receiver, lane, message) -> {
+            if (sender == router.address()) {
+                attempts.addAll(message.getDataRequest().getOperationsList());
+            }
+            return true;
+        });
+        var operation = router.client().execute(OPERATION_KIND_SET, KEY, KEY, TIMEOUT_MS, result -> {});
+        simulation.waitUntil(
+                "an attempt has the new map version",
+                () -> attempts.stream().anyMatch(attempt -> attempt.getMapVersion() > 0));
+        operation.cancel();
+        simulation.getScheduler().runFor(1_000);
+
+        assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).value())
+                .isEqualTo(VALUE);
     }
 
     /** A router that was paused may find the closes of two connections in any order. */

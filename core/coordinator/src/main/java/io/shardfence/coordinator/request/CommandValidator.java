@@ -90,6 +90,11 @@ final class CommandValidator {
             case BEGIN_RESTORE -> {
                 checkName("backup", command.getBeginRestore().getBackup());
                 checkText("source", command.getBeginRestore().getSource());
+                problems.checkRange(
+                        "skipped_version_count",
+                        command.getBeginRestore().getSkippedVersionCount(),
+                        0,
+                        Integer.MAX_VALUE);
                 problems.checkCondition(
                         command.getBeginRestore().getStage() != RestoreStage.UNRECOGNIZED, "stage is unknown");
             }

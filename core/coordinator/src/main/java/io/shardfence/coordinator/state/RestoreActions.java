@@ -50,7 +50,7 @@ public final class RestoreActions {
         if (begin.getStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
             begun.setStageValue(begin.getStageValue());
         }
-        return changeRecord(command, begun);
+        return changeRecord(command, begun, begin.getSkippedVersionCount());
     }
 
     Outcome finishRestore(Command command) {
@@ -75,11 +75,11 @@ public final class RestoreActions {
         }
         return end.getVersion() != record.getVersion()
                 ? rejectVersion(end.getVersion())
-                : changeRecord(command, record.toBuilder().setState(finalState));
+                : changeRecord(command, record.toBuilder().setState(finalState), 0);
     }
 
-    private Outcome changeRecord(Command command, RestoreRecord.Builder changed) {
-        record = changed.setVersion(record.getVersion() + 1)
+    private Outcome changeRecord(Command command, RestoreRecord.Builder changed, int skippedVersionCount) {
+        record = changed.setVersion(record.getVersion() + 1 + skippedVersionCount)
                 .setTimeUs(context.timeUs)
                 .setCaller(command.getCaller())
                 .build();

@@ -148,6 +148,10 @@ public final class RepositoryBackup {
             cut.setBaseCuts(baseCuts);
             StatusReply held = taker.takeCut(cut);
             catalog.requireHighestId(id);
+            if (!full) {
+                // The cluster can have been created again since this command began.
+                refuseEmptySuccessor();
+            }
             if (pending.getManifest().getLayersCount() > 0 && !ClusterCut.continuesBase(cut.getShards(), baseCuts)) {
                 notices.accept(
                         "taking a full backup, because the shards' logs do not contain the cut of the previous one");

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
 import io.shardfence.httpapi.HttpApi;
+import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.wire.AdminReply;
@@ -14,7 +15,6 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StatusQuery;
-import io.shardfence.protocol.wire.StopIds;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.routing.ClusterClient;
 import java.util.List;
@@ -72,9 +72,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
                         return encodeReply(request, Outcomes.createFailure(request, failure), Runnable::run);
                     }
                     AdminRequest.Builder limited = request.toBuilder();
-                    StopIds.Builder observed =
-                            limited.getCommandBuilder().getStartBuilder().getObservedHoldsBuilder();
-                    status.getStatus().getHoldsList().forEach(hold -> observed.addStopIds(hold.getStopId()));
+                    StartCommand.Builder start = limited.getCommandBuilder().getStartBuilder();
+                    start.setObservedHolds(ObservedHolds.listStopIds(status.getStatus(), start.getHold()));
                     long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
                     return sendRequest(limited.build(), (int) Math.max(1, remainingMs), Runnable::run);
                 }));
