@@ -158,7 +158,9 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     private List<PositionRange> listRanges(AdminClient admin, StatusReply status, SalvageSources sources) {
-        boolean isRolledBack = status.getIdleReason().equals(ClusterState.ROLLBACK_REASON);
+        // The coordinators log a rollback only once a shard's leader has reported to them.
+        boolean isRolledBack = status.getIdleReason().equals(ClusterState.ROLLBACK_REASON)
+                || sources.getMapVersion() > status.getMapVersion();
         if (sources.listReaders().isEmpty()) {
             if (isRolledBack || isForming(admin)) {
                 warnings.add(

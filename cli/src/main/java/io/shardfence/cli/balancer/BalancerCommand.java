@@ -62,7 +62,7 @@ public final class BalancerCommand extends CommandGroup {
                 names = "--server-rate",
                 paramLabel = "RATE",
                 converter = Sizes.class,
-                description = "The copy rate out of each server, like 50MiB/s, or 'unlimited'.")
+                description = "The copy rate into and out of each server, like 50MiB/s, or 'unlimited'.")
         private @Nullable Long serverBytesPerSecond;
 
         @Mixin

@@ -49,6 +49,11 @@ public final class SalvageSources {
         return sortAnswers().stream().map(answer -> getReader(answer.getKey())).toList();
     }
 
+    /** Returns the map version of the first replica, or 0 if none answers. */
+    public long getMapVersion() {
+        return answersByNode.isEmpty() ? 0 : sortAnswers().get(0).getValue().getMapVersion();
+    }
+
     /** Returns a test for the pages that may lack writes which the first replica has. */
     Predicate<SalvagePage> createOlderPageFilter() {
         if (answersByNode.isEmpty()) {

@@ -20,8 +20,10 @@ import java.util.function.Consumer;
 /** Reads the rows that one replica still has, up to its next damaged block. They may be older than the shard's. */
 record SalvageReader(ServerContext server, ShardState state, long appliedIndex, boolean isReplayingLog) {
     void readPage(SalvageRows request, Consumer<ShardQueryReply.Builder> respond) {
-        SalvagePage.Builder salvage =
-                SalvagePage.newBuilder().setAppliedIndex(appliedIndex).setReplayingLog(isReplayingLog);
+        SalvagePage.Builder salvage = SalvagePage.newBuilder()
+                .setAppliedIndex(appliedIndex)
+                .setReplayingLog(isReplayingLog)
+                .setMapVersion(state.getMapVersion());
         List<Extent> extents = listExtents(request);
         if (extents.isEmpty()) {
             respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));

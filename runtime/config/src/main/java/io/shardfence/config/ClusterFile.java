@@ -27,6 +27,8 @@ public record ClusterFile(
         List<NodeEntry> nodes,
         List<String> leavingNames,
         List<InitialShard> shards) {
+    public static final int MAX_FILE_BYTES = 8 << 20;
+
     static final int FORMAT_VERSION = 1;
 
     public ClusterFile {

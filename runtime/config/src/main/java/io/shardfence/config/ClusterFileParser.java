@@ -16,7 +16,6 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 
 /** Builds a {@link ClusterFile} from YAML events. */
 final class ClusterFileParser {
-    private static final int MAX_FILE_BYTES = 8 << 20;
     private static final List<String> FILE_KEYS = List.of(
             "version",
             "cluster_id",
@@ -50,11 +49,13 @@ final class ClusterFileParser {
             if (Files.isDirectory(path)) {
                 throw new ConfigException("this is a directory; name the cluster.yaml in it");
             }
-            if (Files.size(path) > MAX_FILE_BYTES) {
-                throw new ConfigException("the file is larger than the limit of " + MAX_FILE_BYTES + " bytes");
+            if (Files.size(path) > ClusterFile.MAX_FILE_BYTES) {
+                throw new ConfigException(
+                        "the file is larger than the limit of " + ClusterFile.MAX_FILE_BYTES + " bytes");
             }
-            LoadSettings settings =
-                    LoadSettings.builder().setCodePointLimit(MAX_FILE_BYTES).build();
+            LoadSettings settings = LoadSettings.builder()
+                    .setCodePointLimit(ClusterFile.MAX_FILE_BYTES)
+                    .build();
             return readFile(
                     path,
                     YamlValue.readDocument(

@@ -3,6 +3,7 @@ package io.shardfence.server;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
@@ -38,8 +39,8 @@ final class ClusterFileWatcher {
     /** Ignores a file that is missing, invalid or of another cluster. */
     @SuppressWarnings("ReferenceEquality") // reloadFile returns its receiver if it fails.
     void pollFile() {
-        try {
-            byte[] content = Files.readAllBytes(file.path());
+        try (InputStream input = Files.newInputStream(file.path())) {
+            byte[] content = input.readNBytes(ClusterFile.MAX_FILE_BYTES + 1);
             ClusterFile current = Arrays.equals(content, reportedContent) ? file : file.reloadFile();
             if (current != file) {
                 listener.accept(current.toSpec().getTopology().getNodesList());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +33,20 @@ class ClusterFileWatcherTest {
         }
 
         assertThat(reports).containsExactly(List.of(1, 4), List.of(1, 5));
+    }
+
+    @Test
+    void ignoresAFileThatFitsIntoNoArray(@TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), formatFile("first", 2));
+        List<List<NodeInfo>> reports = new ArrayList<>();
+        ClusterFileWatcher watcher = new ClusterFileWatcher(ClusterFile.load(path), reports::add);
+        try (RandomAccessFile sparseFile = new RandomAccessFile(path.toFile(), "rw")) {
+            sparseFile.setLength(1L << 32);
+        }
+
+        watcher.pollFile();
+
+        assertThat(reports).isEmpty();
     }
 
     private static String formatFile(String clusterId, int coordinatorId) {

@@ -12,9 +12,10 @@ public enum DirectoryFormat {
 
     VERSION_4("4"),
     VERSION_5("5"),
-    VERSION_6("6");
+    VERSION_6("6"),
+    VERSION_7("7");
 
-    public static final DirectoryFormat CURRENT = VERSION_6;
+    public static final DirectoryFormat CURRENT = VERSION_7;
 
     private final String version;
 

@@ -82,15 +82,15 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=6", "format_version=7"));
-        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 7");
+        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=7", "format_version=8"));
+        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 8");
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void anOlderFormatNeedsMigrationUntilItIsFinished(int version) throws IOException {
         String identity = Files.readString(identityPath);
-        Files.writeString(identityPath, identity.replace("format_version=6", "format_version=" + version));
+        Files.writeString(identityPath, identity.replace("format_version=7", "format_version=" + version));
         try (DataDirectory data = DataDirectory.open(file, node)) {
             assertThat(data.needsMigration()).isTrue();
             data.setFormat(DirectoryFormat.MIGRATING_TO_3);
