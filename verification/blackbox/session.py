@@ -12,6 +12,7 @@ from typing import TypeVar
 from blackbox.clients.cli import Cli
 from blackbox.clients.cluster_file import ClusterFile, Node
 from blackbox.clients.http_api import HttpApi
+from blackbox.job_clock import JobClock
 from blackbox.record import Attempt, Json, Query, Record
 
 T = TypeVar("T")
@@ -34,6 +35,7 @@ class Session:
         self.prefix = f"bb{secrets.token_hex(3)}"  # Separates the keys and ids of runs on one cluster.
         self.finishing = Event()
         self.faults_end_s = time.monotonic()  # Faults may be present until then.
+        self.job_clock = JobClock()
         self.moving_range = (0, 2**64)
         self.sequence = itertools.count()
         self.node_random = self.create_random("nodes")
@@ -44,10 +46,13 @@ class Session:
     def create_id(self, kind: str) -> str:
         return f"{self.prefix}-{kind}-{next(self.sequence)}"
 
-    def wait_until(self, description: str, get_result: Callable[[], T | None]) -> T:
+    def wait_until(self, description: str, get_result: Callable[[], T | None], clock: JobClock | None = None) -> T:
+        """All time counts toward LIVENESS_TIMEOUT_S, except what `clock` excludes."""
         begin_s = time.monotonic()
         while not (result := get_result()):
-            if time.monotonic() > max(begin_s, self.faults_end_s) + LIVENESS_TIMEOUT_S:
+            since_s = max(begin_s, self.faults_end_s)
+            elapsed_s = clock.get_elapsed_s(since_s) if clock else time.monotonic() - since_s
+            if elapsed_s > LIVENESS_TIMEOUT_S:
                 raise LivenessError(f"timed out waiting for {description}")
             time.sleep(POLL_INTERVAL_S)
         return result

@@ -33,7 +33,8 @@ def read_replicas(injector: Injector, node: Node) -> None:
     cluster, session = injector.cluster, injector.session
     reader = DataClient(session, KeySpace(session.prefix), "replica-reader")
     peers = [each for each in cluster.file.get_nodes("server") if each != node]
-    with Operator(session, "replica-reads").place_hold(wait_cleanup=True):
+    # No chunk may move under the hold. The waits for its stop and its start still count toward a job's timeout.
+    with Operator(session, "replica-reads").place_hold(wait_cleanup=True), session.job_clock.exclude_time():
         unread_keys = group_keys_by_shard(injector)
         for round_index in range(MAX_ROUND_COUNT):
             if not unread_keys:

@@ -95,7 +95,7 @@ class Operator:
             job = self.session.try_query(f"/v1/jobs/{job_id}", "job")
             return job["state"] if job and job["state"] in ("committed", "aborted") else None
 
-        return self.session.wait_until(f"the end of job {job_id}", get_final_state)
+        return self.session.wait_until(f"the end of job {job_id}", get_final_state, self.session.job_clock)
 
     def finish_reshard(self, job_id: str) -> None:
         if self.wait_for_job(job_id) == "committed":
