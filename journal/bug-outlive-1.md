@@ -45,3 +45,5 @@ needs a command that began before the snapshots' hold was released, and that sti
 ## Tests
 
 `ReplacedClusterTest` replaces the cluster under `export` and `snapshot`, in both ways. `HistoryCheckTest` covers the search and the absent leader.
+
+`HistoryCheckTest.restoreOfVolumesFromAfterTheStartOfTheCommandFails` is expected to fail. Its fake cluster has only a topology and an audit log, so a fix must add the history id to it.

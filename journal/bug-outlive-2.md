@@ -23,3 +23,7 @@ every cluster that is created stopped has. A `snapshot` that runs across the rep
 | A limit on the difference of the files' times | A valid set may be taken over any time. |
 
 [The manual](../docs/snapshots.md#verify-dir) now asks for a new id and directory for each set.
+
+## Test
+
+`BackupSetTest.snapshotOfALaterCreationWithTheSameStopIdIsRejected` is expected to fail. It writes the headers itself, so a fix must give them its new field.

@@ -7,8 +7,6 @@ The figures are those of 0.5.0.
 
 | Id | Fault |
 |---|---|
-| outlive-1 | A command that began before the hold of volume snapshots was released, and still runs after their restore, [does not notice it](bug-outlive-1.md#what-remains). |
-| outlive-2 | `verify DIR` [accepts](bug-outlive-2.md) snapshot files of two creations of a cluster that used one stop id at one map version. |
 | tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
 
 ## Faults

@@ -2,9 +2,11 @@ package io.shardfence.api.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +130,21 @@ class BackupSetTest {
 
         assertThatThrownBy(() -> BackupSet.verifyDirectory(directory))
                 .hasMessageContainingAll("shard 0", "restore version 3");
+    }
+
+    /** A header has no field for the creation, so the later one differs only in its time and rows. */
+    @Test
+    void snapshotOfALaterCreationWithTheSameStopIdIsRejected() throws Exception {
+        assertThat(BackupSet.verifyDirectory(directory, "stop").getRowCount()).isEqualTo(ROW_COUNT);
+        Header old = createHeader(0);
+        long laterTimeUs = old.timeUs() + TimeUnit.DAYS.toMicros(1);
+        writeSnapshot(
+                new Header("cluster", 0, SHARD_COUNT, SHARD_COUNT, old.stopIds(), 7, laterTimeUs, old.chunks(), 0),
+                createRows(0, 8));
+
+        Throwable failure = catchThrowable(() -> BackupSet.verifyDirectory(directory, "stop"));
+
+        KnownBugs.expectFailure("outlive-2", () -> assertThat(failure).isNotNull());
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.shardfence.api.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -67,6 +69,24 @@ class HistoryCheckTest {
 
         creationId++;
         assertThatThrownBy(() -> laterCheck.requireSameHistory(notices::add)).hasMessageContaining("created again");
+    }
+
+    /** The command begins under the hold of the snapshots, so they have the audit record that it remembers. */
+    @Test
+    void restoreOfVolumesFromAfterTheStartOfTheCommandFails() throws InterruptedException {
+        appendRecord();
+        HistoryCheck check = beginCheck();
+        List<AuditRecord> snapshotRecords = List.copyOf(records);
+        appendRecord();
+        HistoryCheck checkAfterRelease = beginCheck();
+        records.retainAll(snapshotRecords);
+        assertThatThrownBy(() -> checkAfterRelease.requireSameHistory(notices::add))
+                .hasMessageContaining("from volumes");
+
+        Throwable failure = catchThrowable(() -> check.requireSameHistory(notices::add));
+
+        assertThat(notices).isEmpty();
+        KnownBugs.expectFailure("outlive-1", () -> assertThat(failure).isNotNull());
     }
 
     private HistoryCheck beginCheck() throws InterruptedException {

@@ -1,9 +1,12 @@
 package io.shardfence.storage.rocks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
@@ -249,6 +252,39 @@ class RocksStateStoreTest {
     }
 
     @Test
+    void damagedPropertyValueFailsOnlyTheKeysOfItsFile() throws IOException {
+        assertThat(readAfterPropertyDamage("leveldb.BytewiseComparator")).isInstanceOf(DamagedKeysException.class);
+    }
+
+    /** The flip sorts this name after its successors, and RocksDB's error for that names no file. */
+    @Test
+    void damagedPropertyNameFailsOnlyTheKeysOfItsFile() throws IOException {
+        Throwable failure = readAfterPropertyDamage("merge.operands");
+
+        assertThat(failure).hasStackTraceContaining("properties unsorted");
+        KnownBugs.expectFailure("witness-1", () -> assertThat(failure).isInstanceOf(DamagedKeysException.class));
+    }
+
+    /** Flips a bit of {@code text} in the properties block of an ingested file, and returns the failure of a read. */
+    private Throwable readAfterPropertyDamage(String text) throws IOException {
+        Path table;
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::openWithoutReclamation)) {
+            driver.ingestRows(1, 0, 500);
+            driver.flush();
+            table = findIngestedTable(driver);
+        }
+        byte[] content = Files.readAllBytes(table);
+        int offset = new String(content, ISO_8859_1).lastIndexOf(text);
+        assertThat(offset).isPositive();
+        content[offset] ^= 0x10;
+        Files.write(table, content);
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::openWithoutReclamation)) {
+            driver.store.setCorruptionListener(range -> {});
+            return catchThrowable(() -> driver.store.get(StoreDriver.createKey(1, 0)));
+        }
+    }
+
+    @Test
     void missingTableFileIsRefusedAtOpen() throws IOException {
         try (StoreDriver driver = openStore()) {
             driver.loadRows(0, 10);
@@ -329,12 +365,16 @@ class RocksStateStoreTest {
             driver.loadRows(0, 500);
             driver.copyRows(StoreDriver.createRange(0, 0, 500), 1);
             driver.flush();
-            return driver.store.getDatabase().listTables().stream()
-                    .filter(table -> Arrays.equals(table.range().start(), StoreDriver.createKey(1, 0)))
-                    .findFirst()
-                    .orElseThrow()
-                    .path();
+            return findIngestedTable(driver);
         }
+    }
+
+    private static Path findIngestedTable(StoreDriver driver) {
+        return driver.store.getDatabase().listTables().stream()
+                .filter(table -> Arrays.equals(table.range().start(), StoreDriver.createKey(1, 0)))
+                .findFirst()
+                .orElseThrow()
+                .path();
     }
 
     private void assertIngestionFails(ThrowingConsumer<Path> fault) {

@@ -20,16 +20,26 @@ public final class SmallStores {
     }
 
     static RocksStateStore open(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
-        return open(dataDirectory, logicExecutor, freeBytes, 2 * RECLAIM_INTERVAL_MS);
+        return open(dataDirectory, logicExecutor, freeBytes, RECLAIM_INTERVAL_MS, 2 * RECLAIM_INTERVAL_MS);
     }
 
     /** After its first ingestion, moves seem to run for a day. */
     static RocksStateStore openWithEndlessMoves(Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes) {
-        return open(dataDirectory, logicExecutor, freeBytes, TimeUnit.DAYS.toMillis(1));
+        return open(dataDirectory, logicExecutor, freeBytes, RECLAIM_INTERVAL_MS, TimeUnit.DAYS.toMillis(1));
+    }
+
+    /** Its first round of reclamation is a day later, so that none reads a damaged file before the test does. */
+    static RocksStateStore openWithoutReclamation(Path dataDirectory, Executor logicExecutor) {
+        return open(
+                dataDirectory, logicExecutor, () -> CAPACITY_BYTES, TimeUnit.DAYS.toMillis(1), 2 * RECLAIM_INTERVAL_MS);
     }
 
     private static RocksStateStore open(
-            Path dataDirectory, Executor logicExecutor, LongSupplier freeBytes, long moveTimeoutMs) {
+            Path dataDirectory,
+            Executor logicExecutor,
+            LongSupplier freeBytes,
+            long reclaimIntervalMs,
+            long moveTimeoutMs) {
         StoreDisk disk = new StoreDisk() {
             @Override
             public long getCapacityBytes() {
@@ -52,7 +62,7 @@ public final class SmallStores {
                 new StateStoreOptions(MEMORY_BUDGET_BYTES, true),
                 logicExecutor,
                 disk,
-                RECLAIM_INTERVAL_MS,
+                reclaimIntervalMs,
                 new MoveActivity(moveTimeoutMs));
     }
 }
