@@ -324,3 +324,25 @@ It also read the restorations of the previous section, all of which only add con
 | `LaterNodeTest.laterCoordinatorTakesOver…` is replaced | **Follows [the fix](bug-suspend-1.md).** Its faults now run under either leader, and every restored coordinator must keep a later stop. The expected failure moves to a coordinator that no leader has heard. |
 | `SegmentedLogStoreTest` no longer expects upgrade-3 | **Stricter.** It requires the report of the truncation. |
 | `BackupAfterRollbackTest`, `UpgradeTest` and its fixture's script | **As strict.** They share their setup with a new case, and the earlier fixture is unchanged. |
+
+## The last commits of 0.6.2
+
+**Method.** A model that wrote none of the changes read the diff from 258b42cb to be71d1d8 of all 15 test, checker, model and fixture files that lost lines, and the new tests.
+It ran `QueuedScanTest`, the two new cases of `RocksStateStoreTest`, `test_job_timeout.py` and the safety search and races of `restore.pml`. It started no cluster.
+
+**Result.** Nothing had to be restored. One new test could fail on a loaded machine, and is corrected.
+
+| Change | Verdict |
+|---|---|
+| `replica_reads.py`, `session.py` and `operators.py` [exclude one hold](black-box-0.6.md#the-replacement) from a job's 180 s | **A valid correction.** No chunk may move in that interval, the recorder measures it, and each of its steps keeps its own timeout. `check_aborts` still requires an abort to show at once. The cost: a job that is stuck for under 180 s outside those holds, and that a later restart frees, now passes. The old limit could not tell it from a correct one. |
+| `QueuedScanTest` (1a0c2b32) | **Stricter** than in 0.6.1: the same seed, rates and rows, and also the commit within 300 s and a second workload. Unlike b471bf77, it does not require 600 inserts before the commit. Require that again once credit-1 is fixed, because only its expected failure shows that the inserts meet the job. |
+| `restore.pml` gains a recreation, and ends only an unfinished restore | **Stricter.** The guard is that of `RestoreActions.endRestore`. Without the recreation the search has 105,725 states, as before, and the four earlier races still violate their properties. With it there are 851,393, and no violation. `unversioned-begin` now takes 5.1 instead of 1.4 million states, and 1 GB. |
+| `LaterNodeTest`, `SegmentedLogStoreTest`, `UpgradeTest`, `create_format_5_moves_fixture.py` | **As the previous section says.** |
+| `BackupAfterRollbackTest`, `SnapshotStreamTest`, `RocksStateStoreTest`, `SmallStores` | **As strict.** They share helpers with new cases. The earlier cases keep their assertions, timeouts and reclamation interval. |
+| `DataDirectoryTest`, `MigrationTest` | **Follow format 7.** Format 8 is refused, and format 6 joins those that need migration. |
+
+**Corrected.** In `EmptiedShardTest` the old server keeps the former creation id, and answers a topology query that the coordinator has not answered within about 50 ms. `export` or `salvage` then
+[exits 75](bug-outlive-1.md#what-remains) instead of 3. The test now repeats only that failure, up to four times, and requires that it leaves no output file. Exit 0 still fails at once.
+This was found by reading. The correction was compiled, not run, and has had no second review.
+
+**Load.** The shortest real timeouts of the new tests are 3 s for each coordinator query of one `salvage` in `SalvageRecoveryTest`, and 5 s in `EmptiedShardTest` and for the audit log in `ReplacedClusterTest`. They are unchanged.
