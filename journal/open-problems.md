@@ -1,13 +1,13 @@
 # Open problems
 
 The README's [known issues](../README.md#known-issues) are the open bugs that have a test. This page has the other known faults, missed targets and regressions.
-The figures are those of 0.5.0.
+Figures are of 0.5.0, unless they name another version.
 
 ## Open, without a test that is expected to fail
 
 | Id | Fault |
 |---|---|
-| tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Two later testers of those commands may have found some again. |
+| tools-1, -2, -7, -8, -10, api-3 | Found in restore, import and related commands of 0.5.0. Their reports were lost before anyone fixed them. Models that tested those commands later may have found some again. |
 
 ## Faults
 
@@ -67,7 +67,7 @@ Since 0.4.0:
 - On one machine, write p99 during a move was 14 to 23 ms against 12 to 13, at the same rate.
 - A rebuild ingests one file at a time. 0.4.0 once repaired at 130 MiB/s where 0.5.0 reached 94, on links that measured faster.
 
-Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-another) 14% of peak writes and 35% of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
+Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-another) about a tenth of peak writes and a third of the moves of tiny chunks. In 0.6.0, before the log's second sync, that was 11% and 9%.
 
 ## Not built
 
@@ -85,7 +85,10 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
-- [The independent check](independent-check-0.5.md) last ran on f197680d, one product commit before the last, with 1 to 4 GiB instead of 8.
-- The comparison of builds was measured before the last fixes, and for 0.6.1 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
+- [The final check](final-check-0.6.2.md) lists what it left out. An [independent check](independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
+- The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
+- Leads from reading, which nobody ran: a write between an empty cut and its check can hide [console-4](bug-console-4.md); an emptied restored coordinator filters no [discarded one](bug-suspend-1.md) until it has a state;
+  the web page keeps its cursor of jobs after a recreation; `export --json` lacks the warning about a silent shard.
+- Seen once each: a coordinator that was rolled back to an unfinished restore, or bootstrapped again during one, refused `restore --abandon`.
 - That a revocation ends with a membership change is argued, not model-checked.
