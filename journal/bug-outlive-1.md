@@ -42,7 +42,7 @@ the command, the end waits for `--timeout` before it warns. A rollback or a new 
 A restore of volumes is not detected if no leader answers the check, which warns, or if the snapshots have the audit record that was the latest when the command began. That
 needs a command that began before the snapshots' hold was released, and that still runs after their restore. Detecting it needs a history id in the shards' replies.
 
-By reading, the check can also fail without a replacement. A server answers a hedged topology query, so beside a server of a former creation the two ids can differ. The command then exits 75, and may be repeated.
+Without a leader, any node answers for the creation id. Beside a server of a former creation, the command can then exit 75 [without a replacement](bug-closing-1.md), and may be repeated.
 
 ## Tests
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
-import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Topologies;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The coordinator and shard 0 lose their disks, and form again before the server of shard 1, which has all rows, starts. */
 @Timeout(600)
 class EmptiedShardTest {
-    private static final int MAX_ATTEMPT_COUNT = 5;
-
     @RegisterExtension
     final TestCluster cluster = new TestCluster(new LocalClusterOptions(
             1, 2, null, layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(4)));
@@ -58,28 +55,14 @@ class EmptiedShardTest {
         }
 
         Path output = directory.resolve("rows.jsonl");
-        assertThat(runRefusedCommand(output, "export", "--timeout=5s"))
+        assertThat(cluster.runJson(3, "export", "--output", output.toString(), "--timeout=5s")
+                        .toString())
                 .contains("two shards claim the positions 0000000000000000 to 7fffffffffffffff");
         assertThat(directory).isEmptyDirectory();
 
-        assertThat(runRefusedCommand(output, "salvage", "--shard=1"))
+        assertThat(cluster.runJson(3, "salvage", "--shard=1", "--output", output.toString())
+                        .toString())
                 .contains("the chunks that the shard itself claims");
         assertThat(TestRows.readRowFile(output)).isEqualTo(rows);
-    }
-
-    /**
-     * Requires exit code 3, and returns the JSON result. If the coordinator is slow, server-2 answers a hedged topology query with
-     * the former creation id. Only that retryable failure is repeated. See journal/bug-outlive-1.md.
-     */
-    private String runRefusedCommand(Path output, String command, String option) {
-        for (int attempt = 1; ; attempt++) {
-            CliResult result = cluster.runCli(command, option, "--output=" + output, "--json");
-            boolean hasMixedCreationIds =
-                    result.exitCode() == 75 && (result.out() + result.err()).contains("was created again");
-            if (!hasMixedCreationIds || attempt == MAX_ATTEMPT_COUNT) {
-                return result.expectExitCode(3).parseJson().toString();
-            }
-            assertThat(output).doesNotExist();
-        }
     }
 }

@@ -10,6 +10,7 @@ import io.shardfence.protocol.wire.PageQuery;
 import io.shardfence.protocol.wire.TopologyQuery;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -29,6 +30,9 @@ public final class HistoryCheck {
     private final BiFunction<AdminRequest, Duration, CompletableFuture<AdminReply>> sender;
     private final Duration timeout;
     private long creationId;
+    /** 0 if no leader answered. After a new bootstrap, the servers answer with another id than the coordinators. */
+    private long leaderCreationId;
+
     private boolean hasReadAuditLog;
     private long lastIndex = -1;
     private @Nullable AuditRecord lastRecord;
@@ -48,16 +52,19 @@ public final class HistoryCheck {
             throws InterruptedException {
         HistoryCheck check = new HistoryCheck(sender, timeout);
         check.creationId = check.readCreationId();
-        check.hasReadAuditLog = check.findLastRecord();
+        check.leaderCreationId =
+                check.readLeaderCreationId(check.getInitialTimeout()).orElse(0);
+        check.hasReadAuditLog = check.leaderCreationId != 0 && check.findLastRecord();
         return check;
     }
 
     /** Must follow the last read or write. Throws {@code retryable} if the cluster was replaced since {@link #beginCheck}. */
     public void requireSameHistory(Consumer<String> noticePrinter) throws InterruptedException {
-        if (readCreationId() != creationId) {
+        OptionalLong leaderId = leaderCreationId == 0 ? OptionalLong.empty() : readLeaderCreationId(timeout);
+        if (leaderId.isPresent() ? leaderId.getAsLong() != leaderCreationId : readCreationId() != creationId) {
             throw Failures.createRetryable("the cluster was created again during this command, so repeat it");
         }
-        if (!hasReadAuditLog || (lastRecord != null && !confirmRecord(lastRecord))) {
+        if (!hasReadAuditLog || leaderId.isEmpty() || (lastRecord != null && !confirmRecord(lastRecord))) {
             noticePrinter.accept("warning: the coordinators did not list their audit log,"
                     + " so a restore of volumes during this command cannot be excluded");
         }
@@ -97,13 +104,27 @@ public final class HistoryCheck {
         }
     }
 
+    /** Returns nothing if no leader answers. */
+    private OptionalLong readLeaderCreationId(Duration replyTimeout) throws InterruptedException {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setTopology(TopologyQuery.newBuilder().setLinearizable(true))
+                .build();
+        AdminReply reply = Failures.awaitResult(sender.apply(request, replyTimeout), "read the topology");
+        return reply.hasTopology()
+                ? OptionalLong.of(Topologies.getCreationId(reply.getTopology()))
+                : OptionalLong.empty();
+    }
+
+    private Duration getInitialTimeout() {
+        return timeout.compareTo(LEADER_TIMEOUT) < 0 ? timeout : LEADER_TIMEOUT;
+    }
+
     /** The log reports no length, so this doubles an index and then bisects. Returns false if no leader answers. */
     private boolean findLastRecord() throws InterruptedException {
         long absentIndex = Long.MAX_VALUE;
         while (lastIndex + 1 < absentIndex) {
             long index = absentIndex == Long.MAX_VALUE ? 2 * (lastIndex + 1) : (lastIndex + absentIndex) / 2;
-            Optional<AuditReply> page =
-                    readAuditPage(index, timeout.compareTo(LEADER_TIMEOUT) < 0 ? timeout : LEADER_TIMEOUT);
+            Optional<AuditReply> page = readAuditPage(index, getInitialTimeout());
             if (page.isEmpty()) {
                 return false;
             } else if (page.get().getCommandsCount() == 0) {

@@ -196,7 +196,13 @@ public final class ShardfenceClient implements AutoCloseable {
                 runtime,
                 request.getSerializedSize(),
                 failure -> ClusterClient.createRetryableReply(request, failure.reason()),
-                callback -> client.sendAdminRequest(request, callTimeoutMs, callback));
+                callback -> client.sendAdminRequest(request, callTimeoutMs, reply -> {
+                    // The next request may need coordinators that the cluster file lacks.
+                    if (reply.hasTopology()) {
+                        client.setTopology(reply.getTopology());
+                    }
+                    callback.accept(reply);
+                }));
     }
 
     /**

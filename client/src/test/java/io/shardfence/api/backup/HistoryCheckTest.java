@@ -22,6 +22,9 @@ class HistoryCheckTest {
     private final List<AuditRecord> records = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
     private long creationId = 7;
+    /** Of the server that answers a query which needs no leader, or 0 if a coordinator answers first. */
+    private long serverCreationId;
+
     private boolean hasLeader = true;
     private long timeUs;
 
@@ -71,6 +74,17 @@ class HistoryCheckTest {
         assertThatThrownBy(() -> laterCheck.requireSameHistory(notices::add)).hasMessageContaining("created again");
     }
 
+    @Test
+    void serverOfAFormerCreationNeitherCausesNorHidesAFailure() throws InterruptedException {
+        HistoryCheck check = beginCheck();
+        serverCreationId = creationId - 1;
+        check.requireSameHistory(notices::add);
+        assertThat(notices).isEmpty();
+
+        serverCreationId = creationId++;
+        assertThatThrownBy(() -> check.requireSameHistory(notices::add)).hasMessageContaining("created again");
+    }
+
     /** The command begins under the hold of the snapshots, so they have the audit record that it remembers. */
     @Test
     void restoreOfVolumesFromAfterTheStartOfTheCommandFails() throws InterruptedException {
@@ -104,9 +118,11 @@ class HistoryCheckTest {
     }
 
     private AdminReply.Builder answerRequest(AdminRequest request) {
-        if (request.hasTopology()) {
+        boolean isLinearizable = request.getTopology().getLinearizable();
+        if (request.hasTopology() && (hasLeader || !isLinearizable)) {
+            long id = isLinearizable || serverCreationId == 0 ? creationId : serverCreationId;
             return AdminReply.newBuilder()
-                    .setTopology(Topology.newBuilder().setVersion(1).setCreationId(creationId));
+                    .setTopology(Topology.newBuilder().setVersion(1).setCreationId(id));
         } else if (!hasLeader) {
             return AdminReply.newBuilder().setError(Outcomes.createRetryable("no leader"));
         }
