@@ -75,9 +75,12 @@ class DamagedFileTest {
 
         disk.addBadBlock(file, Files.size(file) / 2);
 
-        assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+        // On a busy machine another replica can lead for a while, and then no read meets the block.
+        TestCluster.waitUntil("a read meets the bad block", () -> {
+            assertThat(TestRows.readRows(cluster)).isEqualTo(rows);
+            return cluster.readLog(leader).contains("While pread");
+        });
         waitUntilRepaired(leader, file);
-        assertThat(cluster.readLog(leader)).contains("While pread");
     }
 
     @Test
