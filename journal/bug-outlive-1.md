@@ -42,6 +42,11 @@ the command, the end waits for `--timeout` before it warns. A rollback or a new 
 A restore of volumes is not detected if no leader answers the check, which warns, or if the snapshots have the audit record that was the latest when the command began. That
 needs a command that began before the snapshots' hold was released, and that still runs after their restore. Detecting it needs a history id in the shards' replies.
 
+A model testing [closing-2](bug-closing-2.md) found two ways in which a running leader does not answer (epilogue-1). Each time `export` warned, and exited 0 with a few hundred of 30,001 rows. Neither fix was tried.
+
+- The sole coordinator was replaced after the snapshots, and the restore brought back one that the client does not know. The client ignores a server's lower topology version, which could serve as evidence.
+- The cluster file names a removed coordinator that still runs, and whose successor was replaced too.
+
 Without a leader, any node answers for the creation id. Beside a server of a former creation, the command can then exit 75 [without a replacement](bug-closing-1.md), and may be repeated.
 
 ## Tests

@@ -91,4 +91,5 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 - Leads from reading, which nobody ran: a write between an empty cut and its check can hide [console-4](bug-console-4.md); an emptied restored coordinator filters no [discarded one](bug-suspend-1.md) until it has a state;
   the web page keeps its cursor of jobs after a recreation; `export --json` lacks the warning about a silent shard.
 - Seen once each: a coordinator that was rolled back to an unfinished restore, or bootstrapped again during one, refused `restore --abandon`.
+  On a saturated machine, `node replace --wait` of a sole coordinator took over 60 s; its logs were not kept.
 - That a revocation ends with a membership change is argued, not model-checked.

@@ -346,3 +346,8 @@ It ran `QueuedScanTest`, the two new cases of `RocksStateStoreTest`, `test_job_t
 This was found by reading. The correction was compiled, not run, and has had no second review.
 
 **Load.** The shortest real timeouts of the new tests are 3 s for each coordinator query of one `salvage` in `SalvageRecoveryTest`, and 5 s in `EmptiedShardTest` and for the audit log in `ReplacedClusterTest`. They are unchanged.
+
+`EmptiedShardTest` lost its retries again with [their cause](bug-closing-1.md). Another model found that and the change of `HistoryCheckTest` as strict or stricter.
+
+`DamagedFileTest.blockThatReturnsEioCostsOneReplicaARebuild` failed once at a load of 150 on 32 cores. The node's log showed no read error, so no read had met the bad block. That another replica led during the one pass of reads is inferred, not observed.
+The test now repeats the pass, and checks every row each time, until the error is logged. A model that did not write the change found it as strict, except that it no longer requires the first pass to meet the block. If that wait ever times out, the guess is wrong.
