@@ -48,4 +48,4 @@ The recorder measures the interval itself, so a hold that the product fails to r
 
 The cost: a stuck job is reported later, by the length of those holds. As before, the end of the faults restarts the 180 s, so a job that the scenario's last restart frees passes unless it has used up its 180 s by then.
 
-`test_job_timeout.py` checks the rule with a simulated clock. No cluster was run for this change.
+`test_job_timeout.py` checks the rule with a simulated clock. [The final check](final-check-0.6.2.md) ran `dense` and `dense-short` with it.
