@@ -149,7 +149,7 @@
         <version>3.16.0</version>
         <configuration>
           <compilerArgs>
-            <!-- Linking each concatenation at its first use would delay a command and a new leader; see journal/cli-startup.md. -->
+            <!-- Linking each concatenation at its first use would delay a command and a new leader; see journal/decisions/cli-startup.md. -->
             <arg>-XDstringConcat=inline</arg>
           </compilerArgs>
         </configuration>

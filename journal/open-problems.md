@@ -15,7 +15,7 @@ Figures are of 0.5.0, unless they name another version.
 |---|---|
 | Copies | On one-core servers, one run had moves in flight for 182 s at 9 MiB/s, and failed the check of promise 8. A later build passed at 11 MiB/s. |
 | Copies | A slow or rebuilding replica slows or pauses the moves into its shard. An absent one pauses them for 15 s, and needs a rebuild if a job then goes on without it. |
-| Repair | A server that reaches some of its peers is [not repaired](bug-partition-1.md), even if one of its replicas reaches none. |
+| Repair | A server that reaches some of its peers is [not repaired](bugs/partition-1.md), even if one of its replicas reaches none. |
 | Repair | An idle hung disk shows only at its next write. |
 | Repair | A repair that needs chunk moves waits under a hold. An exchange of replicas can run beside a repair. The balancer can pause for 90 s while a server's loss is undecided. |
 | Damage | Damage in a log or a level-0 file costs a rebuild of the whole server. By reading, so does damage in a file that has just become obsolete. |
@@ -31,7 +31,7 @@ Figures are of 0.5.0, unless they name another version.
 
 ## Missed targets
 
-[Transfers](../docs/transfers.md#measured) and [benchmarks](../docs/benchmarks.md) have the figures, and [slow-pairs.md](slow-pairs.md) the bottlenecks.
+[Transfers](../docs/transfers.md#measured) and [benchmarks](../docs/benchmarks.md) have the figures, and [slow-pairs.md](decisions/slow-pairs.md) the bottlenecks.
 
 | Target | State |
 |---|---|
@@ -79,16 +79,16 @@ Since 0.5.0, the fixes have [cost](../docs/benchmarks.md#one-build-against-anoth
 
 ## Not verified
 
-- The tests of seven faults of 0.3.0 do not build on it, so [their inputs](faults-of-0.3.md) were given to its processes instead.
+- The tests of seven faults of 0.3.0 do not build on it, so [their inputs](decisions/faults-of-0.3.md) were given to its processes instead.
 - The model has no exports by followers. The seeded runs never make a fetch leave a busy source; only a unit test does.
 - `.ci/run` takes about 30 minutes, against an aim of 15.
 - No test bounds write p99 for link and disk together. The delivery of `--latency-budget` is tested only against fake shards.
 - The cost of splits to writes and routing was not measured. The backup routes were not tried with credentials, nor the exit code 75 of `backup --output`.
 - The base level's size, followers' delayed applying and the limit on store calls have no tests of their own. `CheckpointsTest` timed out once on a busy machine.
-- [The final check](final-check-0.6.2.md) lists what it left out. An [independent check](independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
+- [The final check](decisions/final-check-0.6.2.md) lists what it left out. An [independent check](decisions/independent-check-0.5.md) with GiB of rows last ran on f197680d, before 0.5.0.
 - The comparison of builds was measured for 0.6.2 only on `archive`. The window for catching up and the floor of a link's window were not timed alone.
 - No run on 1,000 machines, on AArch64, under a real cgroup limit, or under systemd with the new unit.
-- Leads from reading, which nobody ran: a write between an empty cut and its check can hide [console-4](bug-console-4.md); an emptied restored coordinator filters no [discarded one](bug-suspend-1.md) until it has a state;
+- Leads from reading, which nobody ran: a write between an empty cut and its check can hide [console-4](bugs/console-4.md); an emptied restored coordinator filters no [discarded one](bugs/suspend-1.md) until it has a state;
   the web page keeps its cursor of jobs after a recreation; `export --json` lacks the warning about a silent shard.
 - Seen once each: a coordinator that was rolled back to an unfinished restore, or bootstrapped again during one, refused `restore --abandon`.
   On a saturated machine, `node replace --wait` of a sole coordinator took over 60 s; its logs were not kept.

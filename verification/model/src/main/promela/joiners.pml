@@ -96,7 +96,7 @@ inline ReceiveJoinerHeartbeat() {
 
 inline ReceiveJoinerAppend(server) {
   printf("STEP ReceiveJoinerAppend server=%d\n", server);
-  /* With a reused id the server relies on the suspension. See journal/bug-manual-1.md. */
+  /* With a reused id the server relies on the suspension. See journal/bugs/manual-1.md. */
   check(DiscardedLogIsNotFollowed, !isRestored || (members[server] == READDED && !wasSuspended))
 }
 

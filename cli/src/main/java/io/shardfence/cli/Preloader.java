@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine;
 
-/** Initializes protobuf and JSON, and loads the cluster file, on other cores while picocli parses the arguments. See journal/cli-startup.md. */
+/** Initializes protobuf and JSON, and loads the cluster file, on other cores while picocli parses the arguments. See journal/decisions/cli-startup.md. */
 final class Preloader implements CommandLine.IExecutionStrategy {
     private static final Thread THREAD = new Thread(Preloader::encodeSampleCall, "shardfence-preloader");
 

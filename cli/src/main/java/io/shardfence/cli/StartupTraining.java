@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs five nodes, a move and the latency-sensitive commands in one JVM, so that the launcher can record which classes they
- * load and put those in a class data sharing archive. See journal/cli-startup.md.
+ * load and put those in a class data sharing archive. See journal/decisions/cli-startup.md.
  */
 public final class StartupTraining {
     private static final int VALUE_BYTES = 16 << 10;

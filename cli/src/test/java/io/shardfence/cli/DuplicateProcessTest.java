@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A second process starts from a copy of a running server's directory. See journal/bug-clone-1.md. */
+/** A second process starts from a copy of a running server's directory. See journal/bugs/clone-1.md. */
 @Timeout(600)
 class DuplicateProcessTest {
     private static final int WRITE_COUNT = 30;

@@ -15,7 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the cluster file that the arguments appear to name, before they are parsed. See journal/cli-startup.md. */
+/** Loads the cluster file that the arguments appear to name, before they are parsed. See journal/decisions/cli-startup.md. */
 public final class PreloadedClusterFile {
     /** A generated file names its credentials within this prefix. */
     private static final int PREFIX_BYTES = 4_096;

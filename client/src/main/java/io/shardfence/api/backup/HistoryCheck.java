@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects that the cluster was replaced during a command, whose client follows it without an error. A recreation changes the
  * creation id. A restore of volumes removes the latest audit record, because the release of the snapshots' hold follows them.
- * See journal/bug-outlive-1.md.
+ * See journal/bugs/outlive-1.md.
  */
 public final class HistoryCheck {
     /** Coordinators without a leader delay the start by this much, and do not fail a command that does not need them. */

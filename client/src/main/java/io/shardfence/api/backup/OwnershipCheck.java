@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Detects positions that two shards serve, of which a read sees only one. A donor and its recipient both claim a chunk until both
- * have applied its commit, so only an overlap that lasts is an error. It needs no coordinator. See journal/bug-bootstrap-3.md.
+ * have applied its commit, so only an overlap that lasts is an error. It needs no coordinator. See journal/bugs/bootstrap-3.md.
  */
 public final class OwnershipCheck {
     /** An unavailable shard delays the check by this much, and does not fail a read that did not need it. */

@@ -254,7 +254,7 @@ public final class CoordinatorNode implements Endpoint {
 
     /**
      * An unknown coordinator is of a discarded history, or this replica has missed its addition. In the second case the known
-     * members name it, or have no leader. See journal/bug-manual-1.md.
+     * members name it, or have no leader. See journal/bugs/manual-1.md.
      */
     private boolean acceptsRaftMessages(int peer) {
         return !isUnknownNode(peer)

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinators that may have become voters since this disk was written: those of its state, and later ones that others
- * name. The servers are the witnesses. See journal/bug-core-3.md.
+ * name. The servers are the witnesses. See journal/bugs/core-3.md.
  */
 final class PossibleVoters implements GrowthEvidence {
     /** Of so many servers, one may have missed the announcement and one may have an old disk. */

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * The shutdown tokens of coordinators. No group can grant its own, so each names the shard whose log records its use. They are
- * even, and those of servers are odd. See journal/bug-stalls-7.md.
+ * even, and those of servers are odd. See journal/bugs/stalls-7.md.
  */
 public final class CoordinatorTokens {
     /** A smaller shard forgets a grant with one wrong disk. */

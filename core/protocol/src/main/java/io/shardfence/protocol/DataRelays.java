@@ -3,7 +3,7 @@ package io.shardfence.protocol;
 import io.shardfence.protocol.wire.DataRelay;
 import io.shardfence.protocol.wire.Envelope;
 
-/** Which messages may travel in a {@link DataRelay}. See journal/bug-clients-8.md. */
+/** Which messages may travel in a {@link DataRelay}. See journal/bugs/clients-8.md. */
 public final class DataRelays {
     private DataRelays() {}
 

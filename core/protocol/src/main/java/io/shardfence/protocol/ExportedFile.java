@@ -15,7 +15,7 @@ public interface ExportedFile {
     /**
      * Returns the description that proves to a recipient that its copy holds exactly the rows of {@code expectedRows}, or
      * null if the file does not. The checksum is taken first: earlier damage then fails the comparison of the rows, and
-     * later damage fails the recipients' comparison of the checksum. See journal/end-to-end-integrity.md.
+     * later damage fails the recipients' comparison of the checksum. See journal/decisions/end-to-end-integrity.md.
      */
     default @Nullable TableFile verifyRows(RowDigest expectedRows) {
         TableFile table = describeFile();

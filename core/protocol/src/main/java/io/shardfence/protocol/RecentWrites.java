@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
  * An upper bound on the logical time of each key's latest write. It is exact for the most recently written keys, and all
- * others share one bound. A key is given by {@link Positions#hashWholeKey}. See journal/abandoned-writes.md.
+ * others share one bound. A key is given by {@link Positions#hashWholeKey}. See journal/decisions/abandoned-writes.md.
  */
 public final class RecentWrites {
     static final int MAX_KEY_COUNT = 1 << 16;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** One node's part in the flooding of {@link Relay} messages. See journal/partial-partitions.md. */
+/** One node's part in the flooding of {@link Relay} messages. See journal/decisions/partial-partitions.md. */
 public final class RelayFlood {
     /** The copies of one message arrive within a few round trips. A forgotten id only causes another duplicate. */
     private static final int MAX_REMEMBERED_IDS = 1 << 14;

@@ -32,7 +32,7 @@ public final class ReplicaPlacement {
 
     /**
      * A server's first replicas are not scattered. With so few, scattering would add at most one source to a repair, and
-     * would triple the pairs of servers whose failure halts a shard. See journal/scattered-shards.md.
+     * would triple the pairs of servers whose failure halts a shard. See journal/decisions/scattered-shards.md.
      */
     private static final int UNSCATTERED_REPLICA_COUNT = 3;
 

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The {@link RaftBranch branches} of a log, including compacted ones. They are the only entries at which two logs can
- * diverge without the later one having the higher term. See journal/diverged-logs.md.
+ * diverge without the later one having the higher term. See journal/decisions/diverged-logs.md.
  */
 final class BranchHistory {
     private final List<RaftBranch> branches = new ArrayList<>();

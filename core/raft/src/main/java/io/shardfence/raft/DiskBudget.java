@@ -3,7 +3,7 @@ package io.shardfence.raft;
 import io.shardfence.protocol.env.DiskUsage;
 
 /**
- * How much of the disk the logs may take at present. See journal/log-retention.md.
+ * How much of the disk the logs may take at present. See journal/decisions/log-retention.md.
  *
  * @param absentMemberBytes the newest bytes of the log store whose entries are kept for any member that needs them
  * @param liveMemberBytes the same for a member that accepts entries

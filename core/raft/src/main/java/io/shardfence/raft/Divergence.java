@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>The history that has answered clients since the rollback must win, although its terms may be lower. So a leader whose
  * electors have not heard from every member begins a {@link RaftBranch branch}, and serves only when a quorum durably knows
  * that branch to be committed. No replica supports a log that lacks its committed branches. A replica whose committed
- * entries the leader lacks is rebuilt, once that leader has committed a new entry without it. See journal/diverged-logs.md.
+ * entries the leader lacks is rebuilt, once that leader has committed a new entry without it. See journal/decisions/diverged-logs.md.
  */
 final class Divergence {
     private static final Logger LOG = LoggerFactory.getLogger(Divergence.class);
@@ -78,7 +78,7 @@ final class Divergence {
 
     /**
      * Returns whether {@code branches} begins after every branch that this replica has committed. Its log may then continue this
-     * one or be of a lost history, so the replica neither supports nor ignores it. See journal/bug-history-3.md.
+     * one or be of a lost history, so the replica neither supports nor ignores it. See journal/bugs/history-3.md.
      */
     boolean isUndecidable(List<RaftBranch> branches) {
         return Branches.isUndecidable(branches, getCommittedBranches()) && !isSameHistory(branches);

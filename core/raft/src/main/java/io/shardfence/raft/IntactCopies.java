@@ -8,7 +8,7 @@ import java.util.TreeMap;
 /**
  * What a replica in a damaged store knows of the group's other copies. It asks each peer for a snapshot and declines the
  * offer, which proves that the peer has recovered, has applied what the damaged stores call committed, and has read all its
- * rows. See journal/store-replacement.md.
+ * rows. See journal/decisions/store-replacement.md.
  */
 final class IntactCopies {
     /** Recovery from an empty disk needs a group of three. */

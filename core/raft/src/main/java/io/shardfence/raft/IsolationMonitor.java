@@ -6,7 +6,7 @@ import java.util.TreeSet;
 
 /**
  * Notices that a server has a link with none of its peers. It keeps asking them after its replicas have moved away, so that it
- * gets no new ones until a link works. See journal/bug-partition-1.md.
+ * gets no new ones until a link works. See journal/bugs/partition-1.md.
  */
 final class IsolationMonitor {
     private static final long MIN_ISOLATION_MS = 4_000;

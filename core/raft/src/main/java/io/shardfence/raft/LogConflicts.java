@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Finds, from recovery answers, the logs with which this replica's cannot form a working group. They arise only from a rollback
- * of disks. See journal/bug-volumes-3.md.
+ * of disks. See journal/bugs/volumes-3.md.
  */
 final class LogConflicts {
     private final RaftGroup group;

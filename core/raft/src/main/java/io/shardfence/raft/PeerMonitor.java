@@ -22,7 +22,7 @@ final class PeerMonitor {
     private static final int MAX_HEARTBEATS_PER_REFUSAL = 4;
 
     private static final long DEAD_AFTER_REFUSING_MS = 1_000;
-    /** Long, because a peer that was only paused or cut off would have to recover. See journal/restart-beside-dead-voter.md. */
+    /** Long, because a peer that was only paused or cut off would have to recover. See journal/decisions/restart-beside-dead-voter.md. */
     static final long DEAD_AFTER_SILENCE_MS = 120_000;
 
     private final HostContext host;

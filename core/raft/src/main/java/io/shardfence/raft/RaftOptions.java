@@ -45,7 +45,7 @@ public record RaftOptions(
         /**
          * Exactly the failure timeout. It halves the failover after a silent failure on an overloaded machine, but is off
          * because it replaces 20 times as many healthy leaders there. Use it only where no process pauses for as long as
-         * the timeout. See journal/failure-detection.md.
+         * the timeout. See journal/decisions/failure-detection.md.
          */
         FIXED,
         /**

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this process's network or disk is much slower than its peers' for several seconds, so that it should not
- * lead. What slows all of them, or only one link, or this event loop, does not count. See journal/slow-leaders.md.
+ * lead. What slows all of them, or only one link, or this event loop, does not count. See journal/decisions/slow-leaders.md.
  */
 final class SlownessMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(SlownessMonitor.class);

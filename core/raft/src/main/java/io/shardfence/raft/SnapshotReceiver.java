@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds a replica from a member's snapshot. The old state is discarded first, so the disk never holds both, and only for
  * a later one that is durable on that member. The log goes on from the snapshot's index while the rows arrive, so no other
- * replica has to keep it. See journal/rebuild-by-tables.md.
+ * replica has to keep it. See journal/decisions/rebuild-by-tables.md.
  */
 final class SnapshotReceiver {
     /** A pause or a burst of writes can outrun one transfer, which is no reason to slow the writes during the next. */

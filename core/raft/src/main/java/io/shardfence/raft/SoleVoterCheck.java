@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica whose log names it as the only voter from recovering alone, in a group that can grow. Its disk may be from
- * before the growth, so it waits for witnesses, and treats the nodes that they name as voters. See journal/bug-core-3.md.
+ * before the growth, so it waits for witnesses, and treats the nodes that they name as voters. See journal/bugs/core-3.md.
  */
 final class SoleVoterCheck {
     /** How long after a restart it listens for peers of which neither its log nor its owner knows. */
@@ -42,7 +42,7 @@ final class SoleVoterCheck {
 
     /**
      * Returns whether an entry must first announce {@code nextVoters}. Of two voters, one recovers with the other's answer alone, which
-     * may be in no later quorum. See journal/bug-history-1.md.
+     * may be in no later quorum. See journal/bugs/history-1.md.
      */
     boolean needsAnnouncement(RaftMembership latest, List<Integer> nextVoters) {
         return evidence != null

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Reads a group's whole state once, before another replica discards its own for it. Damage here makes this replica
- * unusable too, so both keep their rows. See journal/damaged-replicas.md.
+ * unusable too, so both keep their rows. See journal/decisions/damaged-replicas.md.
  */
 final class SourceVerifier {
     private static final int PAGE_BYTES = 4 << 20;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are deleted only
- * after peers have shown that they hold every row. See journal/store-replacement.md.
+ * after peers have shown that they hold every row. See journal/decisions/store-replacement.md.
  */
 final class StoreReplacement {
     private static final Logger LOG = LoggerFactory.getLogger(StoreReplacement.class);

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 
 /**
  * Three coordinators under load on a simulated network and machine. {@link #main} prints the comparison in
- * journal/failure-detection.md.
+ * journal/decisions/failure-detection.md.
  */
 final class FailureDetectionScenario {
     private static final int GROUP = TestCluster.GROUP;

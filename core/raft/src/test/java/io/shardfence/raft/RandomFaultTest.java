@@ -39,14 +39,14 @@ class RandomFaultTest {
         assertThat(restoreProbes).contains(RaftProbe.DIVERGED_LOG_REPLACED);
     }
 
-    /** Each of these once failed: see journal/raft-test-strength.md. */
+    /** Each of these once failed: see journal/decisions/raft-test-strength.md. */
     @ParameterizedTest
     @ValueSource(longs = {6189, 9467, 10195, 12682, 16257, 19428, 22423, 31646})
     void passesFormerlyFailingSeed(long seed) {
         assertThat(runSeed(seed).getElectionCount()).isPositive();
     }
 
-    /** A replica took a snapshot of another history below its commit index: see journal/bug-volumes-3.md. */
+    /** A replica took a snapshot of another history below its commit index: see journal/bugs/volumes-3.md. */
     @ParameterizedTest
     @ValueSource(longs = {900625, 901405})
     void passesFormerlyFailingRestoreSeed(long seed) {

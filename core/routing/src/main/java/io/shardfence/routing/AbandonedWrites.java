@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the writes of a caller that may have given up go on, unless a later write of their key has begun. The shard's leader
- * detects those of other clients, and this class those of the same one. See journal/abandoned-writes.md.
+ * detects those of other clients, and this class those of the same one. See journal/decisions/abandoned-writes.md.
  */
 final class AbandonedWrites {
     private static final int MAX_REFRESHED_SERVER_COUNT = 16;

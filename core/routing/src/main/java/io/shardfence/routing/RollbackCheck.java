@@ -8,7 +8,7 @@ import io.shardfence.protocol.wire.TopologyQuery;
 /**
  * Finds out whether the cluster was restored from volumes, after which its versions repeat. A restore closes every connection,
  * so a linearizable query follows each disconnect. A node that starts late can still tell a lost topology, so one also follows each
- * older reply. See journal/bug-volumes-2.md.
+ * older reply. See journal/bugs/volumes-2.md.
  */
 final class RollbackCheck {
     private static final long MIN_INTERVAL_MS = 2_000;

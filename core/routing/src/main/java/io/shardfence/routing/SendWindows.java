@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the first attempts in flight to each server. Further operations wait here unsent, where they cost neither side
- * any work, so an overloaded server keeps its throughput. See journal/load-shedding.md.
+ * any work, so an overloaded server keeps its throughput. See journal/decisions/load-shedding.md.
  */
 final class SendWindows {
     static final int WINDOW_SIZE = 2_048;

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * A client's network, which reaches a silent leader through a follower that still names it. Each request takes one path only,
- * because a refusal is definite only without duplicates. See journal/bug-clients-8.md.
+ * because a refusal is definite only without duplicates. See journal/bugs/clients-8.md.
  */
 final class ServerPaths implements Network {
     /** Longer than an election, after which no follower names a dead leader. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's side of the model in cut.pml. The pause of writes only makes it likely that a cut is confirmed: whether a
- * write has followed the cut is read from the applied log. See journal/backup-cut.md.
+ * write has followed the cut is read from the applied log. See journal/decisions/backup-cut.md.
  */
 final class BackupCuts {
     /** How long the cut of a killed command waits for the next one. */

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits the time that moves take on a server's event loop while it applies users' writes. Small moves cost time and not
- * bytes, so no byte rate bounds them. See journal/small-moves.md.
+ * bytes, so no byte rate bounds them. See journal/decisions/small-moves.md.
  */
 final class EventLoopShare {
     /** The latency budget at which applying moves may take the whole loop. Their messages cost about three times as much again. */

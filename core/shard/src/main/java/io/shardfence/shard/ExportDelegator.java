@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads a donor's exports over its replicas, of which the leader is the busiest. See journal/follower-exports.md. */
+/** Spreads a donor's exports over its replicas, of which the leader is the busiest. See journal/decisions/follower-exports.md. */
 final class ExportDelegator {
     private static final long POLL_INTERVAL_MS = 200;
     private static final long REPLY_TIMEOUT_MS = 1_000;

@@ -112,7 +112,7 @@ final class HostedShards implements StateMachine.Factory {
 
     /**
      * A founder whose disk predates the shard has lost no replica, unless that disk is old. So it begins as it would have, and
-     * does not count as an empty disk. A wiped disk has no {@code previous} topology. See journal/bug-founder-1.md.
+     * does not count as an empty disk. A wiped disk has no {@code previous} topology. See journal/bugs/founder-1.md.
      */
     private boolean hasMissedFormation(ShardInfo info, Topology previous) {
         return previous.getVersion() > 0

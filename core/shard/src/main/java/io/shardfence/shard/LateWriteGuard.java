@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  *
  * <p>An attempt carries a logical time of this server at which its caller still waited for it. The next write begins
  * later, so it arrives at a higher time. An attempt therefore passes only if no write of its key that arrived after that
- * time has passed. Otherwise it waits until its sender confirms it with a newer time. See journal/abandoned-writes.md.
+ * time has passed. Otherwise it waits until its sender confirms it with a newer time. See journal/decisions/abandoned-writes.md.
  */
 final class LateWriteGuard {
     /** Above the longest timeout of an attempt at a round trip of 2 s. */

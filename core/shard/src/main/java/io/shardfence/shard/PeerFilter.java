@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /**
  * A server's network. It separates the replicas of a restored cluster from those of nodes that joined after the volume
- * snapshots, and so hold a discarded history. See journal/bug-manual-1.md.
+ * snapshots, and so hold a discarded history. See journal/bugs/manual-1.md.
  */
 final class PeerFilter implements Network {
     private final Network network;

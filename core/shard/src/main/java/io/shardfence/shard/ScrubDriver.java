@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A shard leader's part of the scrub: it logs a step, compares the voters' digests, and logs the result. See journal/scrub.md. */
+/** A shard leader's part of the scrub: it logs a step, compares the voters' digests, and logs the result. See journal/decisions/scrub.md. */
 final class ScrubDriver {
     private static final Logger LOG = LoggerFactory.getLogger(ScrubDriver.class);
     private static final int MAX_EXTENT_COUNT = 256;

@@ -129,7 +129,7 @@ class CopySenderTest {
         assertThat(batches.get(0).getRowsCount()).isEqualTo(10);
     }
 
-    /** A pass that outlasts the leader's process is followed by another. See journal/bug-stalls-5.md. */
+    /** A pass that outlasts the leader's process is followed by another. See journal/bugs/stalls-5.md. */
     @Test
     void restartedLeaderSendsTheLastChangeWithoutAPassOverAllChangedKeys() {
         startSender(MovePhase.MOVE_PHASE_COPY);

@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 
 /**
  * A node's limits on background work: the operator's rate for its links, the rate that its disk can spare, and the latency
- * budget, from which that rate and each {@link PeerWindow} follow. See journal/pacer.md.
+ * budget, from which that rate and each {@link PeerWindow} follow. See journal/decisions/pacer.md.
  */
 public final class Pacer {
     public static final long UNLIMITED_BUDGET_US = Long.MAX_VALUE;

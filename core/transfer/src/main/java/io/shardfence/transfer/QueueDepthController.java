@@ -6,7 +6,7 @@ import io.shardfence.protocol.env.Scheduler;
 
 /**
  * Decides how many bulk operations may be in flight. A disk that serves them in parallel needs several for its throughput.
- * On one that serves them in turn, each further one only delays the log's syncs. See journal/first-move.md.
+ * On one that serves them in turn, each further one only delays the log's syncs. See journal/decisions/first-move.md.
  */
 final class QueueDepthController implements DiskPacer.QueueDepthControl {
     static final int ROUND_BLOCK_COUNT = 32;

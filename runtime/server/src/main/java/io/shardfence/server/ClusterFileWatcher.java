@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reports the nodes of the cluster file whenever that changes. A node that has missed the replacement of the coordinators has no
- * other source for the new ones' addresses. See journal/bug-drain-1.md.
+ * other source for the new ones' addresses. See journal/bugs/drain-1.md.
  */
 final class ClusterFileWatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);

@@ -4,7 +4,7 @@ import io.netty.channel.epoll.Epoll;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.DescriptorLimits;
 
-/** Refuses a machine on which a node would run with weaker guarantees. See journal/process-environment.md. */
+/** Refuses a machine on which a node would run with weaker guarantees. See journal/decisions/process-environment.md. */
 final class PlatformCheck {
     private PlatformCheck() {}
 

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Random;
 
 /**
- * Measures one process's log store; journal/log-store.md runs several at once. Arguments: a
+ * Measures one process's log store; journal/decisions/log-store.md runs several at once. Arguments: a
  * directory, entry bytes, entries per second (0 keeps 8 in flight), seconds. The first third is warm-up.
  */
 final class LogStoreBenchmark {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection reserves bytes before it reads input or asks for a value. It may work ahead up to a share of the free
  * bytes, and waits in a FIFO queue for what it cannot do without. While any connection waits, those whose clients have
- * stalled are closed. See journal/memory-budget.md.
+ * stalled are closed. See journal/decisions/memory-budget.md.
  */
 public final class MemoryBudget {
     /** What an account may always hold, so that small commands never wait. */

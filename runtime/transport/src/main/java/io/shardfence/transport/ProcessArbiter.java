@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one process at a time be connected as a node. If a second one connects, the node's listed address decides: the process that
- * answers there stays, and the other is told to exit. See journal/bug-clone-1.md.
+ * answers there stays, and the other is told to exit. See journal/bugs/clone-1.md.
  */
 final class ProcessArbiter {
     private static final long PROBE_TIMEOUT_MS = 1_000;

@@ -13,7 +13,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** A drain beside inserts into all of its chunks, at twice the server rate. See journal/bug-window-1.md. */
+/** A drain beside inserts into all of its chunks, at twice the server rate. See journal/bugs/window-1.md. */
 class HotChunksDrainTest {
     private static final int CHUNK_COUNT = 8;
     private static final int SERVER_BYTES_PER_SECOND = 2_000_000;

@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** One script for each bug that a seed found. journal/simulation-bugs.md describes them. */
+/** One script for each bug that a seed found. journal/decisions/simulation-bugs.md describes them. */
 class RegressionTest {
     private static final int FIRST_SERVER = 4;
     private static final long STEP_DOWN_TIMEOUT_MS = 1_000;

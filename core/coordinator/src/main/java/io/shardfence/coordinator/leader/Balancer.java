@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Fills the slots that jobs leave free with moves that even out load. See journal/balancer.md. */
+/** Fills the slots that jobs leave free with moves that even out load. See journal/decisions/balancer.md. */
 final class Balancer {
     /** The load of open moves up to which every server is filled first. The limit then grows while slots are free. */
     private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;

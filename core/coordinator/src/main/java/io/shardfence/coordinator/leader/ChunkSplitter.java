@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Proposes a split when the chunks have grown, or when one chunk has load that could be spread. See journal/chunk-splits.md. */
+/** Proposes a split when the chunks have grown, or when one chunk has load that could be spread. See journal/decisions/chunk-splits.md. */
 final class ChunkSplitter {
     /** Bounds the coordinator's memory, and the time for which a split occupies its event loop. */
     private static final int MAX_CHUNK_COUNT = 1 << 24;

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The cluster time as one leader proposes it. It follows the coordinators' wall clocks, but can never go back, so it
- * ignores a single wrong clock and a brief step. See journal/cluster-time.md.
+ * ignores a single wrong clock and a brief step. See journal/decisions/cluster-time.md.
  */
 public final class ClusterClock {
     private static final long TOLERANCE_US = TimeUnit.SECONDS.toMicros(10);

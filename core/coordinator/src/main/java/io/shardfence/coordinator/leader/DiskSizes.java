@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * Decides when the topology's disk sizes are recorded anew. Logs, files in transit and garbage only ever lower a disk's
  * usable space, and moves produce them. So a larger measurement counts at once, and a smaller one only after a period
- * without moves. See journal/lasting-gain.md.
+ * without moves. See journal/decisions/lasting-gain.md.
  */
 final class DiskSizes {
     static final long QUIET_PERIOD_MS = 600_000;

@@ -17,7 +17,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * The servers' disks at one moment, with the data that is on its way. Sizes are bytes on disk, unless they are said to be rows.
- * A silent server counts as it last reported, since it must catch up when it returns, and one that never did has unlimited room. See journal/capacity.md.
+ * A silent server counts as it last reported, since it must catch up when it returns, and one that never did has unlimited room. See journal/decisions/capacity.md.
  */
 final class DiskSpace {
     /** The shares of a server's usable space up to which it takes optional data, keeps data, and takes data that must go somewhere. */

@@ -11,7 +11,7 @@ import io.shardfence.protocol.wire.WaitingReplica;
 
 /**
  * Lets the founders of a shard go on without a lost one. A forming shard has had no directive, so even an old disk has
- * acknowledged no data. See journal/bug-operator-10.md.
+ * acknowledged no data. See journal/bugs/operator-10.md.
  */
 final class FormationPermits {
     private final LeaderContext context;

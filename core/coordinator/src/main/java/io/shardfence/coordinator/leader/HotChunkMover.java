@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Separates hot chunks that share a shard, once moving leaders has done what it can. See journal/load-balancing.md. */
+/** Separates hot chunks that share a shard, once moving leaders has done what it can. See journal/decisions/load-balancing.md. */
 final class HotChunkMover {
     /** A move must lower the rate of the busier of its two leading servers to this share. So it is never reversed. */
     private static final double MAX_REMAINING_SHARE = 0.9;

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** Resumes the copies that outlived a stop or a pause, and drops those beyond the budget. See journal/kept-copies.md. */
+/** Resumes the copies that outlived a stop or a pause, and drops those beyond the budget. See journal/decisions/kept-copies.md. */
 final class KeptCopies {
     /** Staged rows take disk space on each replica of the recipient. */
     private static final long MAX_BYTES_PER_RECIPIENT = 4L << 30;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The next changes of replicas and leaders, and the shards' shares of the placement in which all changes end. It is computed on a
- * background thread, and only read afterwards. See journal/final-placement.md.
+ * background thread, and only read afterwards. See journal/decisions/final-placement.md.
  */
 final class ReplicaPlan {
     /** Each new replica receives a whole shard, so this bounds the load on its server. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One plan's choices of servers, within the room on their disks. Each choice counts for the later ones. A replica that must
- * move but fits nowhere gets a planned move, for which chunk moves then make room. See journal/cluster-wide-repair.md.
+ * move but fits nowhere gets a planned move, for which chunk moves then make room. See journal/decisions/cluster-wide-repair.md.
  */
 final class ReplicaPlanner {
     /** The prefix of each blocker that a hold prolongs. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a current {@link ReplicaPlan}, and withholds its optional changes under a hold. See journal/replica-repair.md. */
+/** Keeps a current {@link ReplicaPlan}, and withholds its optional changes under a hold. See journal/decisions/replica-repair.md. */
 final class ReplicaRepair {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
 

@@ -15,7 +15,7 @@ import java.util.function.ToDoubleFunction;
 /**
  * Finds exchanges of two replicas that let the shards' shares fill the disks more evenly, as when servers with unequal disks host
  * the same shards. An exchange keeps the replica counts and the spread, and lowers a sum that no chunk move changes, so nothing
- * reverses it. See journal/final-placement.md.
+ * reverses it. See journal/decisions/final-placement.md.
  */
 final class ReplicaSwaps {
     /** The balancer's own tolerance adds to this. */

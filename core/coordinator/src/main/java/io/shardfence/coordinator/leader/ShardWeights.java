@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the relative shard sizes that fill all servers' disks equally, as far as the replicas' placement allows. They
- * depend on the topology alone, so no chunk move changes them. See journal/capacity.md.
+ * depend on the topology alone, so no chunk move changes them. See journal/decisions/capacity.md.
  */
 final class ShardWeights {
     /** A server this close to the mean changes no weight, so shards stay equal wherever that is good enough. */

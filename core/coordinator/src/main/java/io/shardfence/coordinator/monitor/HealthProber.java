@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Has every group's leader probe its members, in rounds that concurrent checks share. See journal/health-checks.md. */
+/** Has every group's leader probe its members, in rounds that concurrent checks share. See journal/decisions/health-checks.md. */
 public final class HealthProber {
     /** Twice the time that a leader gives its members. A check waits for at most two rounds. */
     private static final long ROUND_TIMEOUT_MS = 2_000;

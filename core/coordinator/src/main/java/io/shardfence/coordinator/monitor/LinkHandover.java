@@ -9,7 +9,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands leadership to a coordinator that has direct links with clearly more servers. See journal/partial-partitions.md. */
+/** Hands leadership to a coordinator that has direct links with clearly more servers. See journal/decisions/partial-partitions.md. */
 public final class LinkHandover {
     /** The relay serves a few servers well enough, so a successor must be ahead by this fraction of its own links. */
     private static final int MARGIN_DIVISOR = 10;

@@ -5,7 +5,7 @@ import io.shardfence.protocol.env.Scheduler;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** Runs the steps of queries in short slices that take at most half of the thread. See journal/query-load.md. */
+/** Runs the steps of queries in short slices that take at most half of the thread. See journal/decisions/query-load.md. */
 final class QueryScheduler {
     private static final long MAX_SLICE_MS = 2;
 

@@ -10,7 +10,7 @@ import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RowVersioning;
 import java.util.Optional;
 
-/** The row version, which every directive carries, and the finished backup with the latest cut. See journal/row-versions.md. */
+/** The row version, which every directive carries, and the finished backup with the latest cut. See journal/decisions/row-versions.md. */
 public final class BackupActions {
     private final StateContext context;
     private RowVersioning rowVersioning;

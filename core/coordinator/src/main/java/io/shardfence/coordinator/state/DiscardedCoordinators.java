@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * The coordinators that joined in a history which a restore of volumes has discarded. A coordinator has a join id only once its
- * addition is committed, so an entry that names it follows that addition in every log that has it. See journal/bug-suspend-1.md.
+ * addition is committed, so an entry that names it follows that addition in every log that has it. See journal/bugs/suspend-1.md.
  */
 public final class DiscardedCoordinators {
     private final ClusterState state;

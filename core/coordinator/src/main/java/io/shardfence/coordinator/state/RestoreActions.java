@@ -11,7 +11,7 @@ import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
 import io.shardfence.protocol.wire.RestoreState;
 
-/** The model's BeginRestore and EndRestore. Every directive carries the resulting token. See journal/restore-fence.md. */
+/** The model's BeginRestore and EndRestore. Every directive carries the resulting token. See journal/decisions/restore-fence.md. */
 public final class RestoreActions {
     private final ClusterState state;
     private final StateContext context;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The model's Split. It changes no owner and no map version. See journal/chunk-splits.md. */
+/** The model's Split. It changes no owner and no map version. See journal/decisions/chunk-splits.md. */
 public final class SplitActions {
     private static final Logger LOG = LoggerFactory.getLogger(SplitActions.class);
 

@@ -24,6 +24,6 @@ public interface Network {
     /** Replaces the addresses of the nodes. */
     void setNodes(List<NodeInfo> nodes);
 
-    /** From now on exchanges no message with a peer that has another id for this node. 0 matches every id. See journal/bug-history-8.md. */
+    /** From now on exchanges no message with a peer that has another id for this node. 0 matches every id. See journal/bugs/history-8.md. */
     default void setCreationIds(IntToLongFunction idsByPeer) {}
 }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * Estimates the bytes of one chunk from a sample of its rows, which a write updates without reading the old row. A row
  * is in the sample with probability size / 2^level, decided by its key's hash, and counts as the larger of the two. At
- * level 0 the count is exact. See journal/chunk-sizes.md.
+ * level 0 the count is exact. See journal/decisions/chunk-sizes.md.
  */
 final class ByteSample {
     /** Holds the size of the largest row. The other bits of an entry are the top of the key's hash. */

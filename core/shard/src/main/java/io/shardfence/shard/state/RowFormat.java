@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * A stored value is the user's bytes, followed by the row version and one of the shard's markers. A value that was written at
- * version 0, such as by an earlier release, has neither. See journal/row-versions.md.
+ * version 0, such as by an earlier release, has neither. See journal/decisions/row-versions.md.
  */
 public final class RowFormat {
     private final RowVersioning versioning;

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The sequence floors of evicted sessions. When they are too many, all are dropped and a new epoch begins. Every write
- * that they covered has an older epoch, and is refused for that. See journal/session-floors.md.
+ * that they covered has an older epoch, and is refused for that. See journal/decisions/session-floors.md.
  */
 final class SessionFloors {
     private final KeyValueStore store;

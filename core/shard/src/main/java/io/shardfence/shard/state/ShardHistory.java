@@ -8,7 +8,7 @@ import java.util.TreeMap;
 
 /**
  * Decides whether an entry that a copy's cursor or a backup names is in this shard's applied log. One leadership writes one
- * sequence of entries, so a log that has one of them has all that precede it. See history.pml and journal/shard-history.md.
+ * sequence of entries, so a log that has one of them has all that precede it. See history.pml and journal/decisions/shard-history.md.
  */
 public final class ShardHistory {
     /** The entries of older leaderships count as lost, which costs a full backup or the restart of a copy. */

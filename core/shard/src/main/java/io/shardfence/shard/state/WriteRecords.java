@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The results of writes that their clients may still retry. See journal/write-deduplication.md for the argument. */
+/** The results of writes that their clients may still retry. See journal/decisions/write-deduplication.md for the argument. */
 final class WriteRecords {
     private static final int TYPICAL_RECORD_BYTES = 24;
     private static final int MAX_RECORD_COUNT = 1 << 17;

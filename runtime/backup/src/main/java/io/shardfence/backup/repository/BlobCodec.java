@@ -23,7 +23,7 @@ final class BlobCodec {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
-    /** See journal/backup-repository.md for its speed and ratio. */
+    /** See journal/decisions/backup-repository.md for its speed and ratio. */
     private static final int ZSTD_LEVEL = 1;
 
     private final ByteString key;

@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The backups of a repository, finished and pending. See journal/backup-repository.md for the order of the steps. */
+/** The backups of a repository, finished and pending. See journal/decisions/backup-repository.md for the order of the steps. */
 public final class Catalog {
     static final String MANIFEST_DIRECTORY = "backups";
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store of one open repository. Without its mount, a directory lacks every file and accepts every write. So a name is
  * absent only if its parent's listing lacks it, and listings and changes count only while the location has this
- * repository's header. See journal/repository-evidence.md.
+ * repository's header. See journal/decisions/repository-evidence.md.
  */
 final class CheckedStore {
     /** Another process may create a name between the failure to open it and the listing of its parent. */

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * Divides the backups into histories. A backup supersedes only the older ones of its own history, because its cluster never
- * had the rows of the others. See journal/bug-nights-5.md.
+ * had the rows of the others. See journal/bugs/nights-5.md.
  */
 public final class Histories {
     static final String DIRECTORY = "histories";

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 
 /**
  * A file that protects a backup from prunes while the cluster {@code clusterId} restores it. It holds a copy of the manifest,
- * which a prune that began earlier may still delete. See journal/bug-nights-4.md.
+ * which a prune that began earlier may still delete. See journal/bugs/nights-4.md.
  *
  * @param creationId tells apart the clusters that were created from one file
  */

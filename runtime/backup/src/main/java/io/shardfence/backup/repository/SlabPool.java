@@ -9,7 +9,7 @@ import java.util.Queue;
 
 /**
  * One thread's reusable arrays for the files that wait for their upload. The garbage collector never copies arrays of this
- * size, whereas copying the blobs paused a server for 12 to 25 ms. See journal/backup-repository.md.
+ * size, whereas copying the blobs paused a server for 12 to 25 ms. See journal/decisions/backup-repository.md.
  */
 final class SlabPool {
     /** With its header, an array fills whole regions of the heap. */

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Converts a data directory of an older format in place, before its node starts. Each step finds in the data itself what
- * remains to be done, so a migration that was killed continues. See journal/migration.md.
+ * remains to be done, so a migration that was killed continues. See journal/decisions/migration.md.
  */
 public final class Migration {
     private static final Logger LOG = LoggerFactory.getLogger(Migration.class);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A poll that empties a socket without a backlog is such a proof. In any other state a close may wait in the client's
  * kernel, so the caller is provisionally abandoned as of the last proof. A write that has a conflict since then asks for
- * a new proof, which is one of these. See journal/connection-proofs.md.
+ * a new proof, which is one of these. See journal/decisions/connection-proofs.md.
  *
  * <ul>
  *   <li>The socket stays empty for some round trips. That also withdraws the abandonment.

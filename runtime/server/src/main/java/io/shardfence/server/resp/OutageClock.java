@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Expires the writes that outages have kept waiting in one connection, because some clients time out without closing it.
  *
  * <p>The clock runs only during pauses of the router, and during the connection's operations that fail. So the writes of a long
- * pipeline that makes progress never expire. See journal/bug-stock-2.md.
+ * pipeline that makes progress never expire. See journal/bugs/stock-2.md.
  */
 final class OutageClock {
     /** Half the default timeout of Lettuce, which keeps its connection. */

@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs failovers, stops and aborts on a {@link WarmUpCluster} when a coordinator starts, so that their code is loaded,
- * linked and compiled before the first real one. See journal/tail-latency.md.
+ * linked and compiled before the first real one. See journal/decisions/tail-latency.md.
  */
 public final class CoordinatorWarmUp {
     static final int MAX_ROUND_COUNT = 30;

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * RocksDB checkpoints that keep hard links only to the table files of one range. The process that creates one never reads it,
  * and deletes it if the files that compaction has replaced take too much space. No error here stops the store. See
- * journal/resumed-rebuilds.md.
+ * journal/decisions/resumed-rebuilds.md.
  */
 final class Checkpoints {
     /** In units of {@link Reclaimer#ROUND_INTERVAL_MS}. */

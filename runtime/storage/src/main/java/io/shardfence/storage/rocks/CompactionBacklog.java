@@ -2,7 +2,7 @@ package io.shardfence.storage.rocks;
 
 /**
  * How far compaction is behind, and the write rate that follows. One compaction can take a minute, so a threshold would stop
- * writes for that long. Instead they slow down until compaction keeps up. See journal/write-throttle.md.
+ * writes for that long. Instead they slow down until compaction keeps up. See journal/decisions/write-throttle.md.
  *
  * @param level0SpaceShare the size of the next compaction of level 0, over {@link StoreSizes#getMaxLevel0CompactionBytes}
  * @param upperLevelSpaceShare the levels above the last, over the space that the last level and the reserve leave. They may be

@@ -17,7 +17,7 @@ import org.rocksdb.RocksDBException;
 /**
  * Compacts the table files whose rows were deleted or have shrunk. RocksDB would not, because it compacts by the size of
  * the new data, and a deletion is small. Each pass samples all files in random order: a few in each round, and without a
- * pause while it finds garbage. See journal/garbage-sampling.md.
+ * pause while it finds garbage. See journal/decisions/garbage-sampling.md.
  */
 final class GarbageCompactor {
     private static final double MIN_GARBAGE_SHARE = 0.1;

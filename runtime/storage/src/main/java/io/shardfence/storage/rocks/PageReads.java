@@ -9,7 +9,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Runs the page reads of one turn of the logic thread in one task, and returns their results in one turn. The moves of a
- * burst then keep sharing their messages, log syncs and directives. See journal/small-moves.md.
+ * burst then keep sharing their messages, log syncs and directives. See journal/decisions/small-moves.md.
  */
 final class PageReads {
     /** The reads that remain after this time get a task each, so that large pages use all threads and delay no result. */

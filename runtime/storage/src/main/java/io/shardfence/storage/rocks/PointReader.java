@@ -24,7 +24,7 @@ final class PointReader {
 
     /**
      * So few cached lookups take less time than the round trip to a reader. With one or two cores the
-     * readers would only take its time. See journal/point-reads.md.
+     * readers would only take its time. See journal/decisions/point-reads.md.
      */
     private static final int MAX_LOGIC_THREAD_KEY_COUNT =
             Runtime.getRuntime().availableProcessors() > 2 ? 8 : Integer.MAX_VALUE;

@@ -12,7 +12,7 @@ import org.rocksdb.RocksDBException;
 /**
  * Gives back the space of the {@link DeletedRanges}, in rounds on its own thread, by unlinking the files within them. A file
  * that reaches beyond a range is split first. Unlike a compaction of the range, that works while snapshots of other ranges
- * are open. See journal/space-reclamation.md.
+ * are open. See journal/decisions/space-reclamation.md.
  */
 final class Reclaimer {
     static final long ROUND_INTERVAL_MS = 500;

@@ -10,7 +10,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Keeps the file count of the last level proportional to its bytes. Each small copy and each split leaves small files,
- * which RocksDB merges only if their rows are written. See journal/shared-table-prefix.md.
+ * which RocksDB merges only if their rows are written. See journal/decisions/shared-table-prefix.md.
  */
 final class SmallFileMerger {
     /** Over the count of full files with the same bytes. Up to this, no ingested file is rewritten. */

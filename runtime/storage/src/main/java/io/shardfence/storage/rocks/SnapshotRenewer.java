@@ -15,7 +15,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Moves old views to a new RocksDB snapshot, because a snapshot keeps the overwritten and deleted rows of all ranges on the
- * disk. The rows that changed within a view's range become its {@link PreservedRows}. See journal/snapshot-renewal.md.
+ * disk. The rows that changed within a view's range become its {@link PreservedRows}. See journal/decisions/snapshot-renewal.md.
  */
 final class SnapshotRenewer {
     /** In units of {@link Reclaimer#ROUND_INTERVAL_MS}. */

@@ -42,7 +42,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import org.slf4j.LoggerFactory;
 
-/** The RocksDB database of a state store, and its configuration. See journal/leveled-state-store.md. */
+/** The RocksDB database of a state store, and its configuration. See journal/decisions/leveled-state-store.md. */
 final class StateDatabase {
     static final int LAST_LEVEL = 6;
     static final long READAHEAD_BYTES = 512 << 10;

@@ -4,7 +4,7 @@ import io.shardfence.config.DescriptorLimits;
 
 /**
  * Divides the memory budget, and scales the files to the disk, so that the space that compaction needs is a small share
- * of a disk of any size. See journal/leveled-state-store.md.
+ * of a disk of any size. See journal/decisions/leveled-state-store.md.
  */
 record StoreSizes(long memoryBudgetBytes, long diskCapacityBytes) {
     private static final long MIB = 1 << 20;

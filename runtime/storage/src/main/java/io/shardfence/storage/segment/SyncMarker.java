@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * segment's first sync. Its contents are the end of the last sync, and a copy of the page in which that sync ended.
  *
  * <p>The next commit rewrites that page, so a power failure can destroy it. The marker is written only while the segment is synced,
- * and the segment only while the marker is synced, so one of them is always intact. See journal/bug-torn-1.md.
+ * and the segment only while the marker is synced, so one of them is always intact. See journal/bugs/torn-1.md.
  */
 final class SyncMarker implements AutoCloseable {
     static final int PAGE_BYTES = 4 << 10;

@@ -1,13 +1,0 @@
-# leads-7: a wrong incremental backup after a restore of volume snapshots
-
-**Found by** a model following other models' leads, on real processes.
-
-**How it showed.** A backup ran between the servers' snapshots and the coordinator's. After the restore, backups had 0 changes and 900 wrong rows of 1,000, and exited 0.
-
-**Cause.** Only the coordinator was asked whether the base belonged to this history. A shard that had lost entries got the present row version with its next directive.
-
-**Fix.** A backup is full unless every shard's log contains its cut of the base. `--full` is no longer needed.
-[shard-history.md](shard-history.md) has the design, the wrong guesses and the cost.
-
-**Tests.** `BackupAfterRollbackTest.backupAfterARollbackOfTheServerIsFullAndTheNextOneIncremental`, `ShardReplicaTest.cutSaysWhetherTheShardsHistoryContainsItsBase`,
-and the race `base-is-a-version`.

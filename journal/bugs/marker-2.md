@@ -1,0 +1,65 @@
+# marker-2: a steady stream of writes got no proof of its connection
+
+**Found by** a model testing [those proofs](../decisions/connection-proofs.md), which had introduced the fault. In a healthy cluster, a client sent 150 `SET`s of 20 kB a second beside another writer of its keys. Of 2,250, 70 failed, and the median took 1.1 s.
+
+**Cause.** The socket never stayed empty, 8 MiB took longer than the write's 1.8 s, and no reply was withheld, because each had left before the next command arrived.
+
+**Why one proof had to be weaker.** Without output, such a stream looks exactly like the backlog of a closed socket on a link of that speed. But the router answers only for the delay that it has caused itself; the link's is [wire-1](wire-1.md).
+
+**Fix.** An empty socket and less than 128 KiB in an interval is a proof, and so are ten checks that find it empty, unless the router has lagged for 250 ms. After such a lag only the other proofs count, until all input that it may have delayed has arrived.
+A stream that has missed a proof then always has withheld bytes.
+
+| Option | Why not |
+|---|---|
+| Accept 0.5 s of reading as a proof | A leader refuses an unconfirmed write sooner if others wait, and each retry needs a new proof. |
+| Only the limit of 128 KiB | At 21 MB/s, 6 to 45 of 4,500 writes still failed. |
+| Always withhold bytes behind a backlog | Every blocking write of 16 KiB would take 10 ms longer. |
+
+**Cost.** The script has no error, and a median of 26 ms, against 3 ms in 0.5.0. On a link below about 300 Mbit/s, a lag under 250 ms now counts as the network's delay.
+After a longer lag, a stream's first conflicting writes can still fail. On a machine with a load of 60, one of three runs at 21 to 40 MB/s had 19 errors, presumably for that reason.
+
+## The second fix
+
+A second model saw errors without any stall, where 0.5.0 had none: 1 to 5% of the writes with values of 100 to 200 kB on loopback (stream-1), 7% at a round trip of 40 ms, and up to 26% at 80 ms (stream-2).
+
+**Cause.** A proof took longer than anything waited for it.
+
+- One check ran at a time, so ten checks took thirty round trips. From 80 ms, the gap between two checks counted as a lag.
+- The leader gave a first attempt 40 ms. Each retry lost its position, and so needed a new proof.
+- The router took the silence of a leader that waited for its confirmation for a failure. That made the outcome `UNKNOWN`.
+
+**Fix.** An attempt tells the leader how long its proof may take. It has no timeout while it waits for one, and without a confirmation its failure is definite.
+A stream keeps withheld bytes from its first proof on, so it has a probe after a stall.
+
+At first, the ten checks overlapped too, and a stream without a probe failed its oldest write after 0.9 s, to have output. No write of the workload below then failed at up to 300 ms. But that [lost writes](proof-2.md), so both were withdrawn. So were [overlapping proofs by output](boot-1.md), with which the figures below were measured.
+
+| Option | Why not |
+|---|---|
+| Let one proof serve the retries | A refusal lets other writes pass, and they may have begun after that proof. |
+| Scale the 128 KiB with the interval | It accepts more closed backlogs, and saves only 90 ms. |
+| Give every such attempt the leader's longest wait, 640 ms | Built first. At 250 ms, 379 of 900 writes failed, and a closed client on a LAN would block its key for longer than needed. |
+| No deadline while a write waits for its proof | The 1.8 s are all that protects a client that times out without closing. |
+| After a stall, accept a second of keeping up | A closed socket on a link below 33 Mbit/s looks the same, so it would trade an error for a lost write. |
+| Withhold bytes from every fast connection | Each reply of an uncontended stream would wait for the next. |
+
+**Evidence.** 900 writes of 20 kB, 150 a second, beside a second writer of their keys, which had no errors. One run each, on a loaded machine.
+
+| Round trip | 0 | 10 ms | 20 ms | 40 ms | 80 ms | 150 ms | 300 ms |
+|---|---|---|---|---|---|---|---|
+| Errors | 0 | 0 | 0 | 81 | 0 | 0 | 412 |
+| Median | 33 ms | 95 ms | 0.15 s | 0.27 s | 0.50 s | 0.95 s | 2.0 s |
+| The second writer's median | 8 ms | 7 ms | 35 ms | 0.18 s | 0.32 s | 0.63 s | 15 ms |
+
+The medians of 0.6.0 were 0.53 s at 40 ms and 1.53 s at 80 ms. By reading, a round has no errors from 40 ms only if the router happens to have a reply to withhold before the first conflict.
+
+**Cost.** The other writers of a key wait for the proof, or for up to 220 ms and 36 round trips, at most 1.2 s, if the client has closed or its router has died.
+
+**What remains.** Until there is output, a stream cannot be told from a closed socket on a link of that speed. Without a probe, its first conflicting writes therefore fail after a stall, and from a round trip of about 30 ms, where ten intervals exceed the leader's limit.
+At 300 ms, two intervals exceed a write's timeout, so probes do not suffice either.
+With a stall of 0.4 s before the first conflict, 208 and 209 of 750 writes failed at 150 ms, and none at 100 and 120 ms (proof-3).
+The round trip is the kernel's estimate, which includes a client's delayed acknowledgements. At about 20 writes of 60 to 100 kB a second it reached 21 ms on loopback, and 5 of 8 rounds had errors (socket-2, found by a model testing the clients).
+The minimum of the estimates would avoid that, but would shorten the proofs on a link whose delay grows, and shorter proofs have twice lost writes. It was not tried.
+
+**Tests.** Those of streams in `CloseDetectorTest`, and `AbandonedWriteTest.writeBesideAConstantWriterOfItsKeyNeedsOneProof` and `writeThatGetsNoProofFailsDefinitely`.
+
+**Expected to fail.** `CloseDetectorTest.streamAfterALagIsProvedBeforeItsFirstWriteExpires` and `CloseDetectorTest.streamAtALongRoundTripIsProvedBeforeItsFirstWriteExpires`.
