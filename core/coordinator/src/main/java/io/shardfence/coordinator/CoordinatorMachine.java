@@ -1,11 +1,11 @@
 package io.shardfence.coordinator;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.coordinator.leader.ClusterClock;
+import io.shardfence.coordinator.context.ClusterClock;
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.OperationRates;
+import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.leader.Leader;
-import io.shardfence.coordinator.leader.LeaderContext;
-import io.shardfence.coordinator.leader.OperationRates;
-import io.shardfence.coordinator.leader.Proposer;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.monitor.ShardReports;

@@ -1,7 +1,7 @@
 package io.shardfence.coordinator;
 
+import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.leader.Leader;
-import io.shardfence.coordinator.leader.OperationRates;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;

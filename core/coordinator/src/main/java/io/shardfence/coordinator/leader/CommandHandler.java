@@ -1,6 +1,16 @@
 package io.shardfence.coordinator.leader;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.coordinator.context.AdminCall;
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.job.CapacityCheck;
+import io.shardfence.coordinator.move.DirectiveSender;
+import io.shardfence.coordinator.move.MoveTracker;
+import io.shardfence.coordinator.move.TrackedCopy;
+import io.shardfence.coordinator.placement.NodeRemovals;
+import io.shardfence.coordinator.placement.ReplicaMoveSupervisor;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;

@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;

@@ -1,6 +1,36 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.balance.Balancer;
+import io.shardfence.coordinator.balance.ChunkRepair;
+import io.shardfence.coordinator.balance.ChunkSplitter;
+import io.shardfence.coordinator.balance.HotChunkMover;
+import io.shardfence.coordinator.context.AdminCall;
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.OperationRates;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.job.CapacityCheck;
+import io.shardfence.coordinator.job.JobDrivers;
 import io.shardfence.coordinator.monitor.HealthProber;
+import io.shardfence.coordinator.move.CopyRateRecorder;
+import io.shardfence.coordinator.move.Cutover;
+import io.shardfence.coordinator.move.DirectiveSender;
+import io.shardfence.coordinator.move.KeptCopies;
+import io.shardfence.coordinator.move.MoveOpener;
+import io.shardfence.coordinator.move.MoveTracker;
+import io.shardfence.coordinator.move.ProgressMeter;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.move.StallMonitor;
+import io.shardfence.coordinator.placement.FormationPermits;
+import io.shardfence.coordinator.placement.NodeRemovals;
+import io.shardfence.coordinator.placement.ReplicaProgress;
+import io.shardfence.coordinator.placement.ReplicaRepair;
+import io.shardfence.coordinator.placement.TopologyDriver;
+import io.shardfence.coordinator.query.BalancerQueries;
+import io.shardfence.coordinator.query.HealthQueries;
+import io.shardfence.coordinator.query.JobQueries;
+import io.shardfence.coordinator.query.QueryHandler;
+import io.shardfence.coordinator.query.StatusQueries;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
 import io.shardfence.protocol.Queries;
@@ -70,7 +100,14 @@ public final class Leader implements StateListener {
         Cutover cutover = new Cutover(context, proposer, directives, opener);
         jobs = new JobDrivers(context, proposer, opener, cutover, loads, directives, keptCopies);
         moves = new MoveTracker(
-                context, directives, loads, cutover, jobs, balancerMeter, rateRecorder, opener.getRecipientHealth());
+                context,
+                directives,
+                loads,
+                cutover,
+                jobs::getDriver,
+                balancerMeter,
+                rateRecorder,
+                opener.getRecipientHealth());
         stalls = new StallMonitor(context, proposer, moves, cutover);
         rollbackDetector = new RollbackDetector(context, proposer);
         ChunkRepair chunkRepair = new ChunkRepair(context, opener, loads);

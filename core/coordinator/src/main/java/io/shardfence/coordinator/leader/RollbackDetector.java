@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Topologies;

@@ -1,5 +1,9 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.context.AdminCall;
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.move.MoveStage;
+import io.shardfence.coordinator.move.MoveTracker;
 import io.shardfence.protocol.wire.Command;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.monitor.TopologyRelay;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;

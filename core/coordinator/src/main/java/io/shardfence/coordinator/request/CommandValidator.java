@@ -1,6 +1,6 @@
 package io.shardfence.coordinator.request;
 
-import io.shardfence.coordinator.leader.DailySchedule;
+import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.wire.BackupEvent;

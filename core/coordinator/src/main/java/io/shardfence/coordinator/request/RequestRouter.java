@@ -1,8 +1,8 @@
 package io.shardfence.coordinator.request;
 
-import io.shardfence.coordinator.leader.AdminCall;
+import io.shardfence.coordinator.context.AdminCall;
+import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.leader.Leader;
-import io.shardfence.coordinator.leader.QueryTask;
 import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.CoordinatorProbe;

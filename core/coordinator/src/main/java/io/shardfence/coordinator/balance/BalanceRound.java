@@ -1,0 +1,202 @@
+package io.shardfence.coordinator.balance;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ChunkMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses moves among one set of shards, from those above their mean load to those below it. A chunk moves only if its
+ * load is at most half the difference between the two shards. So each move lowers the sum of squared loads and leaves
+ * the donor at least as heavy as the recipient, and no sequence of moves can oscillate.
+ */
+final class BalanceRound {
+    /** Fewer bytes between two shards are no backlog, so small chunks keep moving in runs. */
+    private static final long BACKLOG_UNIT_BYTES = 4 << 20;
+
+    private final LeaderContext context;
+    private final ShardLoads loads;
+    private final ChunkPicker picker;
+    private final List<Integer> shards;
+    private final Tolerance tolerance;
+    private final IntPredicate canDonate;
+    private final IntPredicate canReceive;
+    /** Heaviest first. A load is refreshed when its entry is visited. */
+    private @Nullable NavigableSet<Donor> donors;
+
+    private final long ordinaryChunkBytes;
+    private long totalLoad;
+    private int shardCount;
+
+    private record Donor(long load, int shard) {
+        static final Comparator<Donor> ORDER =
+                Comparator.comparingLong(Donor::load).reversed().thenComparingInt(Donor::shard);
+    }
+
+    BalanceRound(
+            LeaderContext context,
+            ShardLoads loads,
+            ChunkPicker picker,
+            List<Integer> shards,
+            Tolerance tolerance,
+            IntPredicate canDonate,
+            IntPredicate canReceive) {
+        this.context = context;
+        this.loads = loads;
+        this.picker = picker;
+        this.tolerance = tolerance;
+        this.canDonate = canDonate;
+        this.canReceive = canReceive;
+        ordinaryChunkBytes = estimateChunkBytes(context, shards);
+        // A shard that cannot take its share must not keep the other shards above the mean.
+        long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
+        this.shards = shards.stream()
+                .filter(shard -> loads.getLoad(shard) >= meanLoad || loads.expectsRoom() || hasRoom(shard))
+                .toList();
+        shardCount = this.shards.size();
+        for (int shard : this.shards) {
+            totalLoad += loads.getLoad(shard);
+        }
+    }
+
+    /** Returns the lightest shard that may receive a chunk, or -1. */
+    int findRecipient() {
+        int lightest = -1;
+        long minLoad = getMeanLoad();
+        for (int shard : shards) {
+            long load = loads.getMaxLoad(shard);
+            if (load < minLoad && canReceive.test(shard) && !loads.awaitsReplicaMove(shard) && hasRoom(shard)) {
+                lightest = shard;
+                minLoad = load;
+            }
+        }
+        return lightest;
+    }
+
+    /**
+     * Returns a chunk for {@code recipient}, or -1. It prefers to extend the run that ends at {@code lastChunk}, and then the
+     * run of the best donor, which ends at {@code getLastChunk} of that donor.
+     */
+    int findChunk(int recipient, int lastChunk, IntUnaryOperator getLastChunk) {
+        if (loads.getMaxLoad(recipient) >= getMeanLoad() || !canReceive.test(recipient)) {
+            return -1;
+        }
+        int adjacent = picker.findAdjacentChunk(lastChunk, recipient);
+        if (adjacent >= 0 && canExtendRun(adjacent, recipient)) {
+            return adjacent;
+        }
+        for (Donor donor = findDonor(recipient); donor != null; donor = findDonor(recipient)) {
+            int chunk = findChunkOnDonor(donor.shard(), recipient, getLastChunk.applyAsInt(donor.shard()));
+            if (chunk >= 0) {
+                return chunk;
+            }
+            // Its load cannot move, so it must not keep the other shards below the mean.
+            totalLoad -= loads.getLoad(donor.shard());
+            shardCount--;
+            getDonors().remove(donor);
+        }
+        return -1;
+    }
+
+    private boolean canExtendRun(int chunk, int recipient) {
+        int owner = context.state().map.getOwner(chunk);
+        return canDonate.test(owner)
+                && getBacklog(owner, recipient) == 0
+                && context.reports().getSizeBound(owner, chunk) <= getMaxByteCount(owner, recipient);
+    }
+
+    /**
+     * Returns the most loaded of the donors that have the least backlog for {@code recipient}. So a slow pair of shards
+     * collects no queue, and other pairs make the moves that it would have made.
+     */
+    private @Nullable Donor findDonor(int recipient) {
+        NavigableSet<Donor> queue = getDonors();
+        Donor best = null;
+        long minBacklog = Long.MAX_VALUE;
+        for (Donor donor = queue.isEmpty() ? null : queue.first();
+                donor != null && minBacklog > 0;
+                donor = queue.higher(donor)) {
+            int shard = donor.shard();
+            if (donor.load() != loads.getMinLoad(shard)) {
+                queue.remove(donor);
+                queue.add(new Donor(loads.getMinLoad(shard), shard));
+            } else if (getMaxByteCount(shard, recipient) < 0) {
+                break;
+            } else if (!canDonate.test(shard)) {
+                queue.remove(donor);
+            } else if (getBacklog(shard, recipient) < minBacklog) {
+                best = donor;
+                minBacklog = getBacklog(shard, recipient);
+            }
+        }
+        return best;
+    }
+
+    private int findChunkOnDonor(int donor, int recipient, int lastChunk) {
+        long maxByteCount = getMaxByteCount(donor, recipient);
+        int adjacent = picker.findAdjacentChunk(lastChunk, recipient);
+        boolean extendsRun = adjacent >= 0
+                && context.state().map.getOwner(adjacent) == donor
+                && context.reports().getSizeBound(donor, adjacent) <= maxByteCount;
+        return extendsRun ? adjacent : picker.pickRandomChunk(donor, maxByteCount);
+    }
+
+    private long getBacklog(int donor, int recipient) {
+        return loads.getSingleMoveBytes(donor, recipient) / BACKLOG_UNIT_BYTES;
+    }
+
+    /** Returns the size of the largest chunk that may move between the two shards. It is negative if none may. */
+    private long getMaxByteCount(int donor, int recipient) {
+        long donorLoad = loads.getMinLoad(donor);
+        long difference = donorLoad - loads.getMaxLoad(recipient);
+        ChunkMap map = context.state().map;
+        if (donorLoad <= getMeanLoad()
+                || difference
+                        <= tolerance.getMaxDifference(
+                                getMeanLoad(), map.getChunkCount(donor), map.getChunkCount(recipient))) {
+            return -1;
+        }
+        return Math.min(difference / 2 - ShardLoads.CHUNK_COST_BYTES, getRoom(recipient));
+    }
+
+    /** Returns whether the shard has room for an ordinary chunk. */
+    private boolean hasRoom(int shard) {
+        return getRoom(shard) > ordinaryChunkBytes;
+    }
+
+    private static long estimateChunkBytes(LeaderContext context, List<Integer> shards) {
+        long byteCount = 0;
+        long chunkCount = 0;
+        for (int shard : shards) {
+            byteCount += context.reports().getReport(shard).getByteCount();
+            chunkCount += context.state().map.getChunkCount(shard);
+        }
+        // Twice the mean, because a move reserves an upper bound on its chunk's size.
+        return 2 * byteCount / Math.max(1, chunkCount);
+    }
+
+    private long getRoom(int shard) {
+        return loads.getDiskSpace().getShardRoom(shard, DiskSpace.BALANCE_LIMIT);
+    }
+
+    private long getMeanLoad() {
+        return totalLoad / Math.max(1, shardCount);
+    }
+
+    private NavigableSet<Donor> getDonors() {
+        if (donors == null) {
+            donors = new TreeSet<>(Donor.ORDER);
+            for (int shard : shards) {
+                donors.add(new Donor(loads.getMinLoad(shard), shard));
+            }
+        }
+        return donors;
+    }
+}

@@ -1,0 +1,212 @@
+package io.shardfence.coordinator.balance;
+
+import io.shardfence.coordinator.context.DailySchedule;
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.TimeSlice;
+import io.shardfence.coordinator.move.KeptCopies;
+import io.shardfence.coordinator.move.MoveOpener;
+import io.shardfence.coordinator.move.ServerTraffic;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.space.ShardWeights;
+import io.shardfence.coordinator.state.PlacementRules;
+import io.shardfence.protocol.wire.ShardStatus;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fills the slots that jobs leave free with moves that even out load. See journal/decisions/balancer.md. */
+public final class Balancer {
+    /** The load of open moves up to which every server is filled first. The limit then grows while slots are free. */
+    private static final long INITIAL_SERVER_QUEUE_LOAD = 4 << 20;
+
+    /** Within one limit the lightest recipient goes first, which is the slowest. So a large factor gives it the most slots. */
+    private static final double SERVER_QUEUE_GROWTH_FACTOR = 1.5;
+
+    private static final int MAX_RUN_COUNT = 65_536;
+    /** Small moves between one pair of shards share their directives, reports and log entries. Five bursts fill the
+     * default slots. */
+    private static final int MAX_BURST_MOVE_COUNT = 50;
+
+    private static final long MAX_BURST_BYTES = 4 << 20;
+    /** Between ticks the balancer waits for this fraction of the slots, so that bursts do not shrink to single moves. */
+    private static final int MIN_FREE_SLOT_DIVISOR = 5;
+
+    /** A search that finds nothing still visits every shard, so a large cluster repeats it less often. */
+    private static final int IDLE_SHARDS_SEARCHED_PER_MS = 4;
+
+    private final LeaderContext context;
+    private final MoveOpener opener;
+    private final ShardLoads loads;
+    private final KeptCopies keptCopies;
+    private final ChunkRepair repair;
+    private final TimeSlice slice;
+    private long nextSearchMs = Long.MIN_VALUE;
+    private final Int2IntLinkedOpenHashMap lastChunkByRecipient = new Int2IntLinkedOpenHashMap();
+    /** A recipient alternates between donors when their servers' queues fill, so each pair has a run of its own. */
+    private final Long2IntLinkedOpenHashMap lastChunkByPair = new Long2IntLinkedOpenHashMap();
+
+    public Balancer(
+            LeaderContext context, MoveOpener opener, ShardLoads loads, KeptCopies keptCopies, ChunkRepair repair) {
+        this.context = context;
+        this.opener = opener;
+        this.loads = loads;
+        this.keptCopies = keptCopies;
+        this.repair = repair;
+        slice = new TimeSlice(context.env().scheduler());
+        lastChunkByPair.defaultReturnValue(-1);
+    }
+
+    public boolean isWindowOpen() {
+        return DailySchedule.isOpen(
+                context.state().getSettings().getSchedule(), context.clock().getWallTimeUs());
+    }
+
+    public void openMoves(boolean fillsEverySlot) {
+        if (!context.state().canOpenMoves("") || opener.getFreeSlotCount() <= 0) {
+            return;
+        }
+        boolean isWindowOpen = isWindowOpen();
+        keptCopies.resumeCopies("", () -> isWindowOpen && opener.getFreeSlotCount() > 0);
+        if (fillsEverySlot) {
+            repair.openMoves(isWindowOpen);
+        }
+        int minFreeCount = fillsEverySlot ? 1 : Math.max(1, opener.getMaxSlotCount() / MIN_FREE_SLOT_DIVISOR);
+        if (opener.getFreeSlotCount() < minFreeCount
+                || !isWindowOpen
+                || loads.awaitsWeights()
+                || context.getNowMs() < nextSearchMs) {
+            return;
+        }
+        ServerTraffic queued = new ServerTraffic(context);
+        for (int shard : context.state().membership.getActiveShards()) {
+            queued.addSent(shard, loads.getSingleOutgoingLoad(shard));
+            queued.addReceived(shard, loads.getSingleIncomingLoad(shard));
+        }
+        slice.restart();
+        int initialFreeCount = opener.getFreeSlotCount();
+        long maxQueuedLoad = INITIAL_SERVER_QUEUE_LOAD;
+
+        fillSlots(queued, maxQueuedLoad, minFreeCount);
+        // Each call begins at the lowest limit, so it may not end before it has opened a move.
+        while (opener.getFreeSlotCount() >= minFreeCount
+                && queued.getMaxLoad() >= maxQueuedLoad
+                && (opener.getFreeSlotCount() == initialFreeCount || slice.hasTimeLeft())) {
+            maxQueuedLoad = (long) (maxQueuedLoad * SERVER_QUEUE_GROWTH_FACTOR);
+            fillSlots(queued, maxQueuedLoad, minFreeCount);
+        }
+        if (opener.getSlotCount("") == 0 && !context.state().copies.hasBalancerCopy()) {
+            nextSearchMs =
+                    context.getNowMs() + context.state().getTopology().getShardsCount() / IDLE_SHARDS_SEARCHED_PER_MS;
+        }
+    }
+
+    /** Returns whether a move would reduce the imbalance if no hold, window, growth or silent shard prevented it. */
+    public boolean hasUsefulMove() {
+        return createRounds(0, shard -> true, shard -> true).anyMatch(round -> {
+            int recipient = round.findRecipient();
+            return recipient >= 0 && round.findChunk(recipient, -1, donor -> -1) >= 0;
+        });
+    }
+
+    /** Estimates the load that each shard has yet to give away, beyond its open moves and whatever the rules say. */
+    public Int2LongLinkedOpenHashMap estimateSurplusLoads() {
+        List<Integer> shards = getLoadSharingShards(getAllShards());
+        long meanLoad = shards.stream().mapToLong(loads::getLoad).sum() / Math.max(1, shards.size());
+        Int2LongLinkedOpenHashMap surplusByShard = new Int2LongLinkedOpenHashMap();
+        shards.stream()
+                .filter(shard -> loads.getMinLoad(shard) > meanLoad)
+                .forEach(shard -> surplusByShard.put((int) shard, loads.getMinLoad(shard) - meanLoad));
+        return surplusByShard;
+    }
+
+    private void fillSlots(ServerTraffic queued, long maxQueuedLoad, int minFreeCount) {
+        createRounds(
+                        loads.getRecentGrowthBytes(),
+                        shard -> isUsable(shard) && queued.getSentLoad(shard) < maxQueuedLoad,
+                        shard -> isUsable(shard)
+                                && !opener.getRecipientHealth().isAvoided(shard)
+                                && queued.getReceivedLoad(shard) < maxQueuedLoad)
+                .forEachOrdered(round -> {
+                    boolean opened = true;
+                    while (opened && opener.getFreeSlotCount() >= minFreeCount) {
+                        int recipient = round.findRecipient();
+                        opened = recipient >= 0 && openBurst(round, recipient, queued) > 0 && slice.hasTimeLeft();
+                    }
+                });
+    }
+
+    private int openBurst(BalanceRound round, int recipient, ServerTraffic queued) {
+        int moveCount = 0;
+        long byteCount = 0;
+        while (moveCount < MAX_BURST_MOVE_COUNT && byteCount < MAX_BURST_BYTES && opener.getFreeSlotCount() > 0) {
+            int chunk = round.findChunk(
+                    recipient,
+                    lastChunkByRecipient.getOrDefault(
+                            recipient, context.state().map.getLastReceivedChunk(recipient)),
+                    donor -> lastChunkByPair.get(ShardLoads.getPairKey(donor, recipient)));
+            if (chunk < 0) {
+                break;
+            }
+            int donor = context.state().map.getOwner(chunk);
+            lastChunkByRecipient.put(recipient, chunk);
+            lastChunkByPair.putAndMoveToLast(ShardLoads.getPairKey(donor, recipient), chunk);
+            if (lastChunkByPair.size() > MAX_RUN_COUNT) {
+                lastChunkByPair.removeFirstInt();
+            }
+            long chunkBytes = opener.openSingleMove(chunk, recipient, "");
+            queued.addCopy(donor, recipient, chunkBytes + ShardLoads.CHUNK_COST_BYTES);
+            byteCount += chunkBytes;
+            moveCount++;
+        }
+        return moveCount;
+    }
+
+    /** One round for the chunks that no rule governs, over all shards, and one for each rule, over its shards. */
+    private Stream<BalanceRound> createRounds(long noiseBytes, IntPredicate canDonate, IntPredicate canReceive) {
+        boolean isBalancing =
+                opener.getSlotCount("") > 0 || context.state().copies.hasBalancerCopy();
+        Tolerance tolerance = new Tolerance(
+                isBalancing || loads.hasUnevenServer() ? Tolerance.STOP_PERCENT : Tolerance.START_PERCENT, noiseBytes);
+        Stream<BalanceRound> ruled = context.state().placementRules.getRules().stream()
+                .filter(rule -> rule.shards().size() > 1)
+                .map(rule -> createRound(rule, rule.shards().stream(), tolerance, canDonate, canReceive));
+        return Stream.concat(Stream.of(createRound(null, getAllShards(), tolerance, canDonate, canReceive)), ruled);
+    }
+
+    private BalanceRound createRound(
+            PlacementRules.@Nullable Rule rule,
+            Stream<Integer> shards,
+            Tolerance tolerance,
+            IntPredicate canDonate,
+            IntPredicate canReceive) {
+        return new BalanceRound(
+                context,
+                loads,
+                new ChunkPicker(context, opener, rule),
+                getLoadSharingShards(shards),
+                tolerance,
+                canDonate,
+                canReceive);
+    }
+
+    private Stream<Integer> getAllShards() {
+        return IntStream.range(0, context.state().getTopology().getShardsCount())
+                .boxed();
+    }
+
+    private List<Integer> getLoadSharingShards(Stream<Integer> shards) {
+        return shards.filter(shard ->
+                        ShardWeights.sharesLoad(context.state().getTopology().getShards(shard)))
+                .toList();
+    }
+
+    private boolean isUsable(int shard) {
+        return context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_ACTIVE
+                && opener.canAddCopy(shard);
+    }
+}

@@ -1,0 +1,290 @@
+package io.shardfence.coordinator.balance;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.TimeSlice;
+import io.shardfence.coordinator.job.DrainDriver;
+import io.shardfence.coordinator.move.MoveOpener;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.coordinator.state.ChunkMap;
+import io.shardfence.coordinator.state.Copy;
+import io.shardfence.coordinator.state.PlacementRules;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Opens the balancer's moves that no difference in load calls for: off a filling disk, and back under a placement rule. */
+public final class ChunkRepair {
+    private static final int MAX_DESCRIPTION_COUNT = 10;
+    /** Each chunk costs a scan of the shards, and a stop must not wait for many of those. */
+    private static final int MAX_CHUNKS_PER_TICK = 16;
+
+    private static final long RETRY_DELAY_MS = 500;
+
+    private final LeaderContext context;
+    private final MoveOpener opener;
+    private final ShardLoads loads;
+    private final TimeSlice slice;
+    /** For each rule, the shards outside it that own some of its chunks. A rule without any is checked no further. */
+    private final Map<PlacementRules.Rule, IntList> violatorsByRule = new LinkedHashMap<>();
+
+    private final Map<Integer, Shedding> sheddingByServer = new LinkedHashMap<>();
+    private List<PlacementRules.Rule> checkedRules = List.of();
+    /** The balancer's copies to a shard outside their rule, which began while a drain left that rule no active shard. */
+    private List<Copy> violatingCopies = List.of();
+
+    private long checkedTopologyVersion;
+    private int remainingChunkCount;
+
+    /** One measurement of a server's excess, which its moves pay off. */
+    private static final class Shedding {
+        long remainingBytes;
+        long expiryMs;
+
+        /** An attempt that found no recipient is not repeated before this time. */
+        long retryMs = Long.MIN_VALUE;
+    }
+
+    public ChunkRepair(LeaderContext context, MoveOpener opener, ShardLoads loads) {
+        this.context = context;
+        this.opener = opener;
+        this.loads = loads;
+        slice = new TimeSlice(context.env().scheduler());
+    }
+
+    /** A filling disk does not wait for a daily window. */
+    void openMoves(boolean isWindowOpen) {
+        remainingChunkCount = MAX_CHUNKS_PER_TICK;
+        slice.restart();
+        sheddingByServer
+                .values()
+                .removeIf(shedding -> context.getNowMs() >= Math.max(shedding.expiryMs, shedding.retryMs));
+        listOverfullServers().forEach(server -> shedChunks(server.getId()));
+        if (isWindowOpen) {
+            findViolations().forEach((rule, donors) -> donors.forEach(donor -> returnChunks(rule, donor)));
+        }
+    }
+
+    public List<String> describePendingWork() {
+        List<String> work = new ArrayList<>();
+        for (NodeInfo server : listOverfullServers()) {
+            long percent = Math.round(100
+                    * DiskSpace.getFullness(context.liveness()
+                            .getRecentHeartbeat(server.getId())
+                            .getDisk()));
+            work.add(
+                    "server " + server.getName() + " is " + percent + "% full"
+                            + (loads.getDiskSpace().hasPlannedReplica(server.getId())
+                                    ? " without its planned replica"
+                                    : "")
+                            + (isShedding(server.getId())
+                                    ? " and sheds chunks"
+                                    : " and sheds no chunk; that needs a free slot, no hold, and a shard on other servers with room"));
+        }
+        findViolations()
+                .forEach((rule, donors) -> work.add("rule " + rule.id() + " has chunks on shard " + donors.getInt(0)
+                        + ", which it does not allow"
+                        + (findRecipient(donors.getInt(0), getActiveShards(rule), 0, DiskSpace.BALANCE_LIMIT) < 0
+                                ? "; none of its shards has room and reports"
+                                : "")));
+        return work.subList(0, Math.min(work.size(), MAX_DESCRIPTION_COUNT));
+    }
+
+    private boolean isShedding(int server) {
+        Shedding shedding = sheddingByServer.get(server);
+        return getLeavingBytes(server) > 0 || (shedding != null && context.getNowMs() < shedding.expiryMs);
+    }
+
+    private List<NodeInfo> listOverfullServers() {
+        return context.state().getTopology().getNodesList().stream()
+                .filter(node -> context.liveness().isAlive(node.getId())
+                        && loads.getDiskSpace().getExcessBytes(node.getId()) > 0)
+                .toList();
+    }
+
+    private void shedChunks(int server) {
+        Shedding shedding = sheddingByServer.get(server);
+        if (shedding == null) {
+            shedding = new Shedding();
+            shedding.remainingBytes = loads.getDiskSpace().getExcessBytes(server) - getLeavingBytes(server);
+            sheddingByServer.put(server, shedding);
+        }
+        if (shedding.remainingBytes > 0 && remainingChunkCount > 0 && context.getNowMs() >= shedding.retryMs) {
+            shedFromDonors(server, shedding);
+        }
+        if (getLeavingBytes(server) > 0) {
+            // Until the space is free, the disk would call for further moves.
+            shedding.expiryMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
+        }
+    }
+
+    /** Each chunk comes from the shard that is furthest above its share, so the balancer has no reason to move it back. */
+    private void shedFromDonors(int server, Shedding shedding) {
+        Map<Integer, Integer> cursorsByDonor = new LinkedHashMap<>();
+        loads.getDiskSpace().getShards(server).forEach(shard -> cursorsByDonor.put(shard.getId(), 0));
+        while (shedding.remainingBytes > 0 && remainingChunkCount > 0 && opener.getFreeSlotCount() > 0) {
+            if (cursorsByDonor.isEmpty()) {
+                shedding.retryMs = context.getNowMs() + RETRY_DELAY_MS;
+                return;
+            }
+            int donor = Collections.max(cursorsByDonor.keySet(), Comparator.comparingLong(loads::getMinLoad));
+            int chunk = context.state().map.findNextChunk(donor, cursorsByDonor.getOrDefault(donor, 0));
+            if (chunk < 0 || !canDonate(donor)) {
+                cursorsByDonor.remove(donor);
+                continue;
+            }
+            int next = skipBusyChunks(chunk, donor);
+            if (next == chunk) {
+                long byteCount = shedChunk(chunk, donor, server);
+                shedding.remainingBytes -=
+                        loads.getDiskSpace().getRatios().toStoredBytes(donor, Math.max(0, byteCount));
+                next = byteCount >= 0
+                        ? chunk + 1
+                        : context.state().placementRules.findNextBoundary(chunk);
+            }
+            cursorsByDonor.put(donor, next);
+        }
+    }
+
+    /** Returns the size bound of the move, or -1 if no shard that avoids {@code server} can take the chunk. */
+    private long shedChunk(int chunk, int donor, int server) {
+        IntSet hostedShards = new IntLinkedOpenHashSet();
+        loads.getDiskSpace().getShards(server).forEach(shard -> hostedShards.add(shard.getId()));
+        List<Integer> allowed = DrainDriver.getAllowedRecipients(context.state(), chunk, -1).stream()
+                .filter(shard -> !hostedShards.contains((int) shard))
+                .toList();
+        if (!loads.getDiskSpace().hasPlannedReplica(server)) {
+            return openMove(chunk, donor, allowed, DiskSpace.BALANCE_LIMIT);
+        }
+        // A planned replica is worth filling other servers further than balancing would, and a required one further
+        // still.
+        long byteCount = openMove(chunk, donor, allowed, DiskSpace.SHED_LIMIT);
+        boolean isRequired = loads.getDiskSpace().getShards(server).stream()
+                .map(ShardInfo::getPlannedMove)
+                .anyMatch(move -> move.getToNode() == server && !move.getImprovesSpread());
+        return byteCount < 0 && isRequired ? openMove(chunk, donor, allowed, DiskSpace.REPAIR_LIMIT) : byteCount;
+    }
+
+    private void returnChunks(PlacementRules.Rule rule, int donor) {
+        ChunkMap map = context.state().map;
+        int chunk = map.findNextChunk(donor, rule.start());
+        while (chunk >= 0 && chunk < rule.end() && canDonate(donor)) {
+            int next = skipBusyChunks(chunk, donor);
+            if (next == chunk && openMove(chunk, donor, getActiveShards(rule), DiskSpace.BALANCE_LIMIT) < 0) {
+                return;
+            }
+            chunk = map.findNextChunk(donor, Math.max(next, chunk + 1));
+        }
+    }
+
+    private long openMove(int chunk, int donor, List<Integer> allowed, double limit) {
+        remainingChunkCount--;
+        int recipient = findRecipient(donor, allowed, context.reports().getSizeBound(donor, chunk), limit);
+        if (recipient < 0) {
+            return -1;
+        }
+
+        remainingChunkCount = slice.hasTimeLeft() ? remainingChunkCount : 0;
+        return opener.openSingleMove(chunk, recipient, "");
+    }
+
+    private int findRecipient(int donor, List<Integer> allowed, long byteCount, double limit) {
+        Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(opener.getRecipientHealth()::isAvoided)
+                .thenComparingLong(loads::getMaxLoad);
+        int best = -1;
+        for (int shard : allowed) {
+            if ((best < 0 || order.compare(shard, best) < 0)
+                    && opener.canAddCopy(shard)
+                    && loads.getDiskSpace().getMoveRoom(donor, shard, limit) > byteCount) {
+                best = shard;
+            }
+        }
+        return best;
+    }
+
+    /** Only a move that began during a drain puts a chunk outside its rule, and a drain's end changes the topology's version. */
+    private Map<PlacementRules.Rule, IntList> findViolations() {
+        List<PlacementRules.Rule> rules =
+                List.copyOf(context.state().placementRules.getRules());
+        long topologyVersion = context.state().getTopology().getVersion();
+        if (topologyVersion != checkedTopologyVersion
+                || !rules.equals(checkedRules)
+                || violatingCopies.stream().anyMatch(this::hasArrived)) {
+            checkedTopologyVersion = topologyVersion;
+            checkedRules = rules;
+            violatingCopies = context.state().copies.getAll().stream()
+                    .filter(this::willViolateRule)
+                    .toList();
+            violatorsByRule.clear();
+            rules.stream()
+                    .filter(rule -> !getActiveShards(rule).isEmpty())
+                    .forEach(rule -> violatorsByRule.put(rule, listOwnersOutside(rule)));
+        }
+        violatorsByRule.forEach((rule, donors) -> donors.removeIf(
+                donor -> !context.state().map.ownsAnyChunk(donor, ChunkSpace.createRange(rule.start(), rule.end()))));
+        violatorsByRule.values().removeIf(IntList::isEmpty);
+        return violatorsByRule;
+    }
+
+    private boolean willViolateRule(Copy copy) {
+        PlacementRules.Rule rule = context.state().placementRules.findRule(copy.getStartChunk());
+        return copy.getJob().isEmpty()
+                && rule != null
+                && !rule.shards().contains(copy.getRecipient())
+                && !hasArrived(copy);
+    }
+
+    private boolean hasArrived(Copy copy) {
+        return context.state().getOwner(copy.getStartChunk()) == copy.getRecipient();
+    }
+
+    private IntList listOwnersOutside(PlacementRules.Rule rule) {
+        IntList shards = new IntArrayList(context.state().membership.getActiveShards());
+        shards.removeAll(new IntLinkedOpenHashSet(rule.shards()));
+        return shards;
+    }
+
+    private List<Integer> getActiveShards(PlacementRules.Rule rule) {
+        return rule.shards().stream().filter(this::isActive).toList();
+    }
+
+    private boolean canDonate(int shard) {
+        return remainingChunkCount > 0 && opener.getFreeSlotCount() > 0 && isActive(shard) && opener.canAddCopy(shard);
+    }
+
+    private boolean isActive(int shard) {
+        return context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_ACTIVE;
+    }
+
+    /** Returns {@code chunk}, or a later one if a move or a reshard has it. */
+    private int skipBusyChunks(int chunk, int owner) {
+        ActiveJob job = context.state().jobs.findReservation(chunk, chunk + 1);
+        if (job != null) {
+            return job.getChunks().getEnd();
+        }
+        return opener.isChunkHeld(chunk, owner) ? chunk + 1 : chunk;
+    }
+
+    /** Counts moves, and the replicas that are being moved off the server. */
+    private long getLeavingBytes(int server) {
+        DiskSpace space = loads.getDiskSpace();
+        return space.getShards(server).stream()
+                .mapToLong(shard -> Topologies.getPlannedReplicas(shard).contains(server)
+                        ? space.getRatios().toStoredBytes(shard.getId(), loads.getOutgoingBytes(shard.getId()))
+                        : space.getReplicaBytes(shard.getId()))
+                .sum();
+    }
+}

@@ -1,0 +1,98 @@
+package io.shardfence.coordinator.context;
+
+import io.shardfence.coordinator.monitor.NodeLiveness;
+import io.shardfence.coordinator.monitor.ShardReports;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.coordinator.state.CoordinatorRules;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.raft.Replica;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.Stream;
+
+/** What the parts of the leader of one term share. {@code laggingShards} have long left a list unacknowledged. */
+public record LeaderContext(
+        Environment env,
+        CoordinatorRules rules,
+        ClusterState state,
+        Replica replica,
+        long term,
+        long leadershipId,
+        ShardReports reports,
+        NodeLiveness liveness,
+        ClusterClock clock,
+        IntSet laggingShards) {
+    public LeaderContext(
+            Environment env,
+            CoordinatorRules rules,
+            ClusterState state,
+            Replica replica,
+            ShardReports reports,
+            NodeLiveness liveness) {
+        this(
+                env,
+                rules,
+                state,
+                replica,
+                replica.getTerm(),
+                replica.getAppliedLeadershipId(),
+                reports,
+                liveness,
+                new ClusterClock(env.scheduler(), rules, replica, state::getTimeUs),
+                new IntRBTreeSet());
+    }
+
+    public long getNowMs() {
+        return env.scheduler().getNowMs();
+    }
+
+    public long getNowUs() {
+        return clock.getNowUs();
+    }
+
+    public void hitProbe(CoordinatorProbe probe) {
+        env.tracer().hitProbe(probe);
+    }
+
+    /** Returns whether the shard's fence is of another leader of this term, whose entries a rollback has lost. */
+    public boolean repeatsTerm(ShardReport report) {
+        return report.getTerm() == term && report.getLeadershipId() != leadershipId;
+    }
+
+    /** Returns whether the shard has a leader, applies its lists, and has reported its size since it accepted this term. */
+    public boolean isResponsive(int shard) {
+        return reports.getReport(shard).getLeadershipId() == leadershipId
+                && reports.getLeaderNode(shard) != 0
+                && reports.hasChunkSizes(shard)
+                && !laggingShards.contains(shard);
+    }
+
+    /** Returns whether this process has just started, and some node or shard has yet to report to it. */
+    public boolean awaitsFirstReports() {
+        Topology topology = state.getTopology();
+        return liveness.isStarting()
+                && (topology.getNodesList().stream().anyMatch(node -> !liveness.isAlive(node.getId()))
+                        || topology.getShardsList().stream()
+                                .anyMatch(shard -> reports.getLeaderNode(shard.getId()) == 0));
+    }
+
+    /** Estimates the size of {@code chunkCount} of the shard's chunks from their mean size. */
+    public long estimateByteCount(int shard, int chunkCount) {
+        return (long) ((double) reports.getReport(shard).getByteCount()
+                * chunkCount
+                / Math.max(1, state.map.getChunkCount(shard)));
+    }
+
+    /** Returns what the shard's leader says of the members that the change in progress adds. */
+    public Stream<MemberHealth> listNewMembers(ShardInfo shard) {
+        return shard.getTargetReplicasList().stream()
+                .filter(node -> !Topologies.getPreviousReplicas(shard).contains(node))
+                .map(node -> liveness.getMemberHealth(shard.getId(), node));
+    }
+}

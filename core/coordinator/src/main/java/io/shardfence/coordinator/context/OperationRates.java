@@ -1,0 +1,130 @@
+package io.shardfence.coordinator.context;
+
+import io.shardfence.coordinator.monitor.ShardReports;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.ChunkSizes;
+import io.shardfence.protocol.wire.ShardInfo;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The shards' reads and writes over the latest whole period. Only a rate that lasted for all of it moves anything.
+ * Followers measure too, because a term may be shorter than a period.
+ */
+public final class OperationRates {
+    public static final long PERIOD_MS = 15_000;
+
+    /** A shard below this rate counts as ordinary, however idle the others are. */
+    private static final long MIN_ORDINARY_RATE = 1_000;
+
+    private static final long SAMPLE_INTERVAL_MS = 1_000;
+
+    /** The factor by which a shard's rate must differ from its recorded weight before that changes. */
+    private static final double MIN_WEIGHT_DRIFT = 1.75;
+
+    private final Scheduler scheduler;
+    private final ShardReports reports;
+    private Map<Integer, ShardRate> finishedRates = Map.of();
+    private Map<Integer, ShardRate> runningRates = new LinkedHashMap<>();
+    private long ordinaryRate = MIN_ORDINARY_RATE;
+    private long periodEndMs;
+    private long nextSampleMs;
+    private long mapVersion;
+    private int chunkCount;
+
+    /** The lowest and highest operations a second, and the lowest of each chunk that was always among the hottest. */
+    public record ShardRate(long minRate, long maxRate, Map<Integer, Long> minRatesByChunk) {
+        static final ShardRate IDLE = new ShardRate(0, 0, Map.of());
+
+        ShardRate mergeSample(ShardRate sample) {
+            Map<Integer, Long> chunkRates = new TreeMap<>(minRatesByChunk);
+            chunkRates.keySet().retainAll(sample.minRatesByChunk.keySet());
+            chunkRates.replaceAll((chunk, rate) -> Math.min(rate, sample.minRatesByChunk.getOrDefault(chunk, 0L)));
+            return new ShardRate(Math.min(minRate, sample.minRate), Math.max(maxRate, sample.maxRate), chunkRates);
+        }
+    }
+
+    public OperationRates(Scheduler scheduler, ShardReports reports) {
+        this.scheduler = scheduler;
+        this.reports = reports;
+        restart();
+    }
+
+    /** Forgets all measurements, after a move that outdates them. */
+    public void restart() {
+        finishedRates = Map.of();
+        runningRates.clear();
+        nextSampleMs = scheduler.getNowMs();
+        periodEndMs = scheduler.getNowMs() + PERIOD_MS;
+    }
+
+    /** A follower does not know which moves separate hot chunks, so each outdates its measurements. */
+    public void onFollowerTick(ClusterState state) {
+        if (state.getMapVersion() != mapVersion
+                || state.getTopology().getChunkCount() != chunkCount
+                || state.copies.hasBalancerCopy()) {
+            restart();
+        }
+        onTick(state);
+    }
+
+    public void onTick(ClusterState state) {
+        mapVersion = state.getMapVersion();
+        chunkCount = state.getTopology().getChunkCount();
+        if (scheduler.getNowMs() < nextSampleMs) {
+            return;
+        }
+        nextSampleMs = scheduler.getNowMs() + SAMPLE_INTERVAL_MS;
+        state.membership
+                .getActiveShards()
+                .forEach(shard -> runningRates.merge(shard, takeSample(shard), ShardRate::mergeSample));
+        if (scheduler.getNowMs() >= periodEndMs) {
+            periodEndMs = scheduler.getNowMs() + PERIOD_MS;
+            finishedRates = runningRates;
+            runningRates = new LinkedHashMap<>();
+            ordinaryRate = Math.max(MIN_ORDINARY_RATE, (long) finishedRates.values().stream()
+                    .mapToLong(ShardRate::minRate)
+                    .average()
+                    .orElse(0));
+        }
+    }
+
+    public ShardRate getRate(int shard) {
+        return finishedRates.getOrDefault(shard, ShardRate.IDLE);
+    }
+
+    public boolean isHot(int shard) {
+        return (double) getRate(shard).minRate() > MIN_WEIGHT_DRIFT * (double) ordinaryRate;
+    }
+
+    /** Returns the shard with a new leader weight, if its rate has left the recorded one behind. */
+    public Optional<ShardInfo> updateLeaderWeight(ShardInfo shard) {
+        ShardRate rate = finishedRates.get(shard.getId());
+        if (rate == null) {
+            return Optional.empty();
+        }
+        double recordedRate = (double) ordinaryRate * (1 + shard.getExtraLeaderWeight());
+        double nearestRate = Math.max((double) rate.minRate(), Math.min((double) rate.maxRate(), recordedRate));
+        int extraWeight = (int) Math.max(0, Math.round(nearestRate / (double) ordinaryRate) - 1);
+        boolean hasDrifted =
+                Math.max(nearestRate, recordedRate) > MIN_WEIGHT_DRIFT * Math.min(nearestRate, recordedRate);
+        return hasDrifted && extraWeight != shard.getExtraLeaderWeight()
+                ? Optional.of(
+                        shard.toBuilder().setExtraLeaderWeight(extraWeight).build())
+                : Optional.empty();
+    }
+
+    private ShardRate takeSample(int shard) {
+        if (reports.getLeaderNode(shard) == 0) {
+            return ShardRate.IDLE;
+        }
+        ChunkSizes report = reports.getChunkSizes(shard);
+        Map<Integer, Long> chunkRates = new TreeMap<>();
+        report.getHottestChunksList()
+                .forEach(activity -> chunkRates.put(activity.getChunk(), activity.getOperationsPerSecond()));
+        return new ShardRate(report.getOperationsPerSecond(), report.getOperationsPerSecond(), chunkRates);
+    }
+}

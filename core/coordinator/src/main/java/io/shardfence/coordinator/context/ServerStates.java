@@ -1,0 +1,71 @@
+package io.shardfence.coordinator.context;
+
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Topology;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The servers by what placement may do with them. A server that has only just fallen silent or stalled is in no set.
+ *
+ * @param available may receive replicas and leadership
+ * @param lost are silent, stalled or have a damaged store, and their replicas are rebuilt even under a hold
+ * @param leaving still run, and no hold or pause bars their removal
+ * @param inMaintenance keep their replicas, but lead no shard
+ */
+public record ServerStates(
+        Set<Integer> available, Set<Integer> lost, Set<Integer> leaving, Set<Integer> inMaintenance) {
+    /** The operator has given up a server that is leaving, so the repair timeout does not apply to it. */
+    private static final long LEAVING_SILENCE_TIMEOUT_MS = 1_000;
+
+    public static ServerStates classifyServers(LeaderContext context, Topology topology) {
+        ServerStates states = new ServerStates(
+                new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+        topology.getNodesList().stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .forEach(node -> states.addServer(context, node));
+        return states;
+    }
+
+    public static boolean isInMaintenance(LeaderContext context, NodeInfo node) {
+        return node.hasMaintenanceEndTimeUs() && node.getMaintenanceEndTimeUs() > context.getNowUs();
+    }
+
+    private static boolean isLost(LeaderContext context, NodeInfo server) {
+        if (context.liveness().getRecentHeartbeat(server.getId()).getStoreDamaged()) {
+            return true;
+        }
+        long silentMs = context.liveness().getSilentMs(server.getId());
+        return server.getLeaving()
+                ? silentMs >= LEAVING_SILENCE_TIMEOUT_MS
+                : silentMs >= context.state().getSettings().getRepairTimeoutMs() && !isInMaintenance(context, server);
+    }
+
+    public boolean needsReplacement(int server) {
+        return lost.contains(server) || leaving.contains(server);
+    }
+
+    /** Returns those of {@code replicas} that need no replacement, or all if there is none. */
+    public List<Integer> listRemaining(List<Integer> replicas) {
+        List<Integer> remaining =
+                replicas.stream().filter(server -> !needsReplacement(server)).toList();
+        return remaining.isEmpty() ? replicas : remaining;
+    }
+
+    private void addServer(LeaderContext context, NodeInfo node) {
+        int id = node.getId();
+        if (isLost(context, node)) {
+            lost.add(id);
+        } else if (node.getLeaving()) {
+            if (context.state().nodes.canContinueRemoval(node)) {
+                leaving.add(id);
+            }
+        } else if (isInMaintenance(context, node)) {
+            inMaintenance.add(id);
+        } else if (context.liveness().isWorking(id)) {
+            available.add(id);
+        }
+    }
+}

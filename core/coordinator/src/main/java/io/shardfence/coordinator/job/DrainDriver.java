@@ -1,0 +1,184 @@
+package io.shardfence.coordinator.job;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.move.JobDriver;
+import io.shardfence.coordinator.move.KeptCopies;
+import io.shardfence.coordinator.move.MoveOpener;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.move.TrackedCopy;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.coordinator.state.ChunkMap;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.PlacementRules;
+import io.shardfence.protocol.wire.JobProgress;
+import io.shardfence.protocol.wire.ShardStatus;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** Empties a shard chunk by chunk, giving runs of adjacent chunks, several at a time, to the lightest shards that the rules allow. */
+public final class DrainDriver extends JobDriver {
+    private static final int MAX_RUN_LENGTH = 16;
+    /** The donor sends its oldest copies first, so these must alternate between recipients to keep several busy. */
+    private static final int MAX_RUN_COUNT = 4;
+
+    private final ShardLoads loads;
+    private final KeptCopies keptCopies;
+    private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    /** Where the next run begins. It wraps, so chunks whose moves were aborted get another turn. */
+    private int cursor;
+
+    /** The chunks of the drained shard from {@code start} to {@code end} (exclusive) are to go to {@code recipient}. */
+    private record Run(int recipient, int start, int end) {}
+
+    DrainDriver(
+            String id,
+            LeaderContext context,
+            Proposer proposer,
+            MoveOpener opener,
+            ShardLoads loads,
+            KeptCopies keptCopies) {
+        super(id, context, proposer, opener);
+        this.loads = loads;
+        this.keptCopies = keptCopies;
+    }
+
+    /** Returns the active shards that may receive {@code chunk}. A rule that allows none of them does not block a drain. */
+    public static List<Integer> getAllowedRecipients(ClusterState state, int chunk, int drainedShard) {
+        PlacementRules.Rule rule = state.placementRules.findRule(chunk);
+        List<Integer> allowed = rule == null
+                ? List.of()
+                : rule.shards().stream()
+                        .filter(shard -> shard != drainedShard
+                                && state.membership.getStatus(shard) == ShardStatus.SHARD_STATUS_ACTIVE)
+                        .toList();
+        return allowed.isEmpty() ? state.membership.getActiveShards() : allowed;
+    }
+
+    @Override
+    public void advanceJob(ActiveJob job) {
+        int shard = job.getShard();
+        ChunkMap map = context.state().map;
+        if (map.getChunkCount(shard) == 0) {
+            proposeCommit(List.of());
+            return;
+        }
+        keptCopies.resumeCopies(id, () -> canOpenMove(job));
+        while (canOpenMove(job) && opener.canAddCopy(shard)) {
+            if (runs.isEmpty()) {
+                planRuns(shard);
+            }
+            if (runs.isEmpty()) {
+                return;
+            }
+            continueRun(runs.removeFirst(), shard);
+        }
+    }
+
+    @Override
+    public JobProgress getProgress(ActiveJob job) {
+        JobProgress logged = job.getDescription().getProgress();
+        long ownedBytes = context.reports().getReport(job.getShard()).getByteCount();
+        long copiedBytes = 0;
+        for (TrackedCopy tracked : copies) {
+            if (!tracked.copy.isCommitted()) {
+                copiedBytes += tracked.getDoneByteCount();
+            } else if (!tracked.donor.applied) {
+                // The donor's report still counts these rows.
+                ownedBytes = Math.max(0, ownedBytes - tracked.copy.getByteCount());
+            }
+        }
+        return logged.toBuilder()
+                .setBytesDone(logged.getBytesDone() + Math.min(copiedBytes, ownedBytes))
+                .setBytesTotal(logged.getBytesDone() + ownedBytes)
+                .build();
+    }
+
+    @Override
+    public int getRemainingCopyCount(ActiveJob job) {
+        return context.state().map.getChunkCount(job.getShard());
+    }
+
+    @Override
+    public Collection<Integer> getRequiredShards(ActiveJob job) {
+        return List.of(job.getShard());
+    }
+
+    /** Returns the mean load of the active shards once the drain has finished. */
+    private long getTargetLoad(int drainedShard) {
+        List<Integer> active = context.state().membership.getActiveShards();
+        return (loads.getOwnedLoad(drainedShard)
+                        + active.stream().mapToLong(loads::getLoad).sum())
+                / active.size();
+    }
+
+    /** Plans consecutive runs for different recipients. A run ends early where its recipient reaches the target load. */
+    private void planRuns(int shard) {
+        ChunkMap map = context.state().map;
+        long targetLoad = getTargetLoad(shard);
+        long chunkLoad = loads.getOwnedLoad(shard) / map.getChunkCount(shard);
+        int start = findFreeChunk(shard, cursor);
+        start = start >= 0 ? start : findFreeChunk(shard, 0);
+        while (start >= 0 && runs.size() < MAX_RUN_COUNT) {
+            long byteCount = context.reports().getSizeBound(shard, start);
+            int recipient = getAllowedRecipients(context.state(), start, shard).stream()
+                    .filter(allowed -> canReceive(allowed, byteCount)
+                            && runs.stream().noneMatch(run -> run.recipient() == allowed))
+                    .min(Comparator.<Integer, Boolean>comparing(
+                                    allowed -> !hasRoom(allowed, byteCount, DiskSpace.BALANCE_LIMIT))
+                            .thenComparing(opener.getRecipientHealth()::isAvoided)
+                            .thenComparingLong(loads::getMaxLoad))
+                    .orElse(-1);
+            long length = recipient < 0 ? 0 : (targetLoad - loads.getMaxLoad(recipient)) / chunkLoad;
+            if (length <= 0 && !runs.isEmpty()) {
+                return;
+            }
+            cursor = Math.min(
+                    context.state().placementRules.findNextBoundary(start),
+                    start + (int) Math.max(1, Math.min(MAX_RUN_LENGTH, length)));
+            if (recipient < 0) {
+                return;
+            }
+            runs.add(new Run(recipient, start, cursor));
+            start = findFreeChunk(shard, cursor);
+        }
+    }
+
+    private void continueRun(Run run, int shard) {
+        int chunk = findFreeChunk(shard, run.start());
+        if (chunk >= 0
+                && chunk < run.end()
+                && canReceive(run.recipient(), context.reports().getSizeBound(shard, chunk))
+                && getAllowedRecipients(context.state(), chunk, shard).contains(run.recipient())) {
+            opener.openSingleMove(chunk, run.recipient(), id);
+            runs.add(new Run(run.recipient(), chunk + 1, run.end()));
+        }
+    }
+
+    /** Returns whether no shard has room for an average chunk of the drained shard. */
+    public boolean lacksDiskSpace(int shard) {
+        long byteCount = context.estimateByteCount(shard, 1);
+        int chunk = Math.max(0, context.state().map.findNextChunk(shard, 0));
+        return getAllowedRecipients(context.state(), chunk, shard).stream()
+                .noneMatch(recipient -> hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT));
+    }
+
+    private boolean canReceive(int recipient, long byteCount) {
+        return opener.canAddCopy(recipient) && hasRoom(recipient, byteCount, DiskSpace.HARD_LIMIT);
+    }
+
+    private boolean hasRoom(int recipient, long byteCount, double limit) {
+        return loads.getDiskSpace().getShardRoom(recipient, limit) >= byteCount;
+    }
+
+    private int findFreeChunk(int shard, int start) {
+        int chunk = context.state().map.findNextChunk(shard, start);
+        while (chunk >= 0 && opener.isChunkHeld(chunk, shard)) {
+            chunk = context.state().map.findNextChunk(shard, chunk + 1);
+        }
+        return chunk;
+    }
+}

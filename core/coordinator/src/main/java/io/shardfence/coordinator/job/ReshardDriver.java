@@ -1,0 +1,219 @@
+package io.shardfence.coordinator.job;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.move.Cutover;
+import io.shardfence.coordinator.move.DirectiveSender;
+import io.shardfence.coordinator.move.JobDriver;
+import io.shardfence.coordinator.move.MoveOpener;
+import io.shardfence.coordinator.move.MoveStage;
+import io.shardfence.coordinator.move.TrackedCopy;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.coordinator.state.Copy;
+import io.shardfence.protocol.wire.JobProgress;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Scans a reshard's copies as slots allow, then lets them catch up, freezes them together once all are caught up at the
+ * same time, and commits them at once.
+ */
+final class ReshardDriver extends JobDriver {
+    /** Bounds the work and the size of the log entry of one turn. */
+    private static final int MAX_COPIES_PER_TURN = 4096;
+
+    /** A catch-up of fewer bytes is a round trip or two, and needs no slot. */
+    private static final long MIN_SLOT_BYTES = 1 << 20;
+    /** Donors report every 100 ms while they have a move. An older CAUGHT_UP may have been revoked. */
+    private static final long MAX_REPORT_AGE_MS = 500;
+
+    private final Cutover cutover;
+    private final DirectiveSender directives;
+    private final Set<TrackedCopy> unscanned = new LinkedHashSet<>();
+    /** The deferred copies on whose move the donor has reported, by whether their catch-up needs a slot. */
+    private final Set<TrackedCopy> smallCatchUps = new LinkedHashSet<>();
+
+    private final Set<TrackedCopy> largeCatchUps = new LinkedHashSet<>();
+    private final IntRBTreeSet donors = new IntRBTreeSet();
+    private final Set<TrackedCopy> awaitingSlot = new LinkedHashSet<>();
+    private final Set<TrackedCopy> resumable = new LinkedHashSet<>();
+    private final IntRBTreeSet shards = new IntRBTreeSet();
+    private final EnumMap<MoveStage, Integer> stageCounts = new EnumMap<>(MoveStage.class);
+
+    ReshardDriver(
+            String id,
+            LeaderContext context,
+            Proposer proposer,
+            MoveOpener opener,
+            Cutover cutover,
+            DirectiveSender directives) {
+        super(id, context, proposer, opener);
+        this.cutover = cutover;
+        this.directives = directives;
+    }
+
+    @Override
+    public void addCopy(TrackedCopy tracked) {
+        super.addCopy(tracked);
+        if (!tracked.copy.isScanned()) {
+            unscanned.add(tracked);
+        }
+        donors.add(tracked.copy.getDonor());
+        shards.add(tracked.copy.getDonor());
+        shards.add(tracked.copy.getRecipient());
+        stageCounts.merge(tracked.stage, 1, Integer::sum);
+        enqueueIfIdle(tracked);
+    }
+
+    @Override
+    public void removeCopy(TrackedCopy tracked) {
+        super.removeCopy(tracked);
+        stageCounts.merge(tracked.stage, -1, Integer::sum);
+        awaitingSlot.remove(tracked);
+        resumable.remove(tracked);
+        unscanned.remove(tracked);
+        endCatchUp(tracked);
+    }
+
+    @Override
+    public void onStageChanged(TrackedCopy tracked, MoveStage previous) {
+        stageCounts.merge(previous, -1, Integer::sum);
+        stageCounts.merge(tracked.stage, 1, Integer::sum);
+        if (tracked.stage != MoveStage.COPYING) {
+            endCatchUp(tracked);
+        }
+        enqueueIfIdle(tracked);
+    }
+
+    @Override
+    public void onScanned(TrackedCopy tracked) {
+        if (unscanned.remove(tracked)) {
+            meter.recordProgress(0, 1);
+        }
+    }
+
+    @Override
+    public void onDonorReport(TrackedCopy tracked) {
+        if (tracked.catchUpDeferred && tracked.stage.isBefore(MoveStage.FREEZING)) {
+            boolean isLarge = tracked.getRemainingByteCount() >= MIN_SLOT_BYTES;
+            (isLarge ? smallCatchUps : largeCatchUps).remove(tracked);
+            (isLarge ? largeCatchUps : smallCatchUps).add(tracked);
+        }
+    }
+
+    @Override
+    public void advanceJob(ActiveJob job) {
+        openMoves(resumable, () -> true);
+        openMoves(awaitingSlot, () -> canOpenMove(job));
+        if (unscanned.isEmpty()) {
+            admitCatchUps(smallCatchUps, false, job);
+            admitCatchUps(largeCatchUps, true, job);
+        }
+        int frozenCount = getCount(MoveStage.FREEZING) + getCount(MoveStage.RECEIPTED);
+        if (getCount(MoveStage.NO_MOVE) + getCount(MoveStage.DECIDING) > 0) {
+            if (frozenCount > 0) {
+                abortCutover();
+            }
+        } else if (getCount(MoveStage.RECEIPTED) == copies.size()) {
+            proposeCommit(copies.stream().map(TrackedCopy::createCommit).toList());
+            copies.forEach(tracked -> tracked.setStage(MoveStage.DECIDING));
+        } else if (frozenCount > 0 ? frozenCount < copies.size() : isReadyToFreeze()) {
+            copies.stream().filter(tracked -> !tracked.stage.isFrozen()).forEach(cutover::freezeMove);
+        }
+    }
+
+    @Override
+    public JobProgress getProgress(ActiveJob job) {
+        int chunksDone = 0;
+        long bytesDone = 0;
+        long bytesTotal = 0;
+        for (TrackedCopy tracked : copies) {
+            chunksDone += tracked.copy.isScanned() ? tracked.copy.getChunkCount() : 0;
+            bytesDone += tracked.getDoneByteCount();
+            // Writes can make the remainder exceed the size with which the copy began.
+            bytesTotal += Math.max(tracked.totalByteCount, tracked.getRemainingByteCount());
+        }
+        return job.getDescription().getProgress().toBuilder()
+                .setChunksDone(chunksDone)
+                .setBytesDone(bytesDone)
+                .setBytesTotal(bytesTotal)
+                .build();
+    }
+
+    @Override
+    public int getRemainingCopyCount(ActiveJob job) {
+        return unscanned.size();
+    }
+
+    @Override
+    public Collection<Integer> getRequiredShards(ActiveJob job) {
+        return shards;
+    }
+
+    private boolean isReadyToFreeze() {
+        return getCount(MoveStage.COPYING) == 0
+                && donors.intStream().allMatch(donor -> context.reports().getReportAgeMs(donor) <= MAX_REPORT_AGE_MS)
+                && shards.intStream().allMatch(context::isResponsive);
+    }
+
+    private void admitCatchUps(Set<TrackedCopy> queue, boolean needsSlot, ActiveJob job) {
+        Iterator<TrackedCopy> iterator = queue.iterator();
+        while (iterator.hasNext() && (!needsSlot || hasFreeSlot(job))) {
+            TrackedCopy tracked = iterator.next();
+            iterator.remove();
+            tracked.catchUpDeferred = false;
+            opener.setCatchingUp(tracked, needsSlot);
+            directives.markChanged(tracked.copy.getDonor());
+        }
+    }
+
+    private void endCatchUp(TrackedCopy tracked) {
+        smallCatchUps.remove(tracked);
+        largeCatchUps.remove(tracked);
+        opener.setCatchingUp(tracked, false);
+    }
+
+    /** One move of the job has ended, so the cutover cannot commit. Only the end of a move unfreezes its chunks. */
+    private void abortCutover() {
+        context.hitProbe(CoordinatorProbe.CUTOVER_ABORTED);
+        copies.stream()
+                .filter(tracked -> tracked.stage.isFrozen())
+                .forEach(tracked -> cutover.abortMove(tracked, false));
+    }
+
+    private void openMoves(Set<TrackedCopy> queue, BooleanSupplier hasSlot) {
+        Iterator<TrackedCopy> iterator = queue.iterator();
+        for (int count = 0; count < MAX_COPIES_PER_TURN && iterator.hasNext() && hasSlot.getAsBoolean(); count++) {
+            TrackedCopy tracked = iterator.next();
+            if (areShardsReady(tracked.copy)) {
+                iterator.remove();
+                opener.openExistingCopy(tracked.copy, result -> enqueueIfIdle(tracked));
+            }
+        }
+    }
+
+    private boolean areShardsReady(Copy copy) {
+        return context.isResponsive(copy.getDonor())
+                && context.isResponsive(copy.getRecipient())
+                && (copy.isStarted()
+                        || !context.state()
+                                .copies
+                                .isArriving(copy.getDonor(), copy.getStartChunk(), copy.getEndChunk()));
+    }
+
+    private void enqueueIfIdle(TrackedCopy tracked) {
+        if (tracked.copy.getMoveId() == 0 && copies.contains(tracked)) {
+            (tracked.copy.isScanned() ? resumable : awaitingSlot).add(tracked);
+        }
+    }
+
+    private int getCount(MoveStage stage) {
+        return stageCounts.getOrDefault(stage, 0);
+    }
+}

@@ -1,0 +1,218 @@
+package io.shardfence.coordinator.move;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.protocol.Decisions;
+import io.shardfence.protocol.env.DeferredTask;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.ShardReport;
+import io.shardfence.protocol.wire.ShardStatus;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Sends each shard its complete list whenever that changes, and resends it until a report acknowledges it. */
+public final class DirectiveSender {
+    private static final long INITIAL_ROUND_TRIP_MS = 125;
+    private static final long MIN_RESEND_DELAY_MS = 100;
+    private static final long MAX_RESEND_DELAY_MS = 2_000;
+
+    /** A shard whose disk hangs still reports. Its moves would only occupy slots until they stall. */
+    private static final long MAX_ACKNOWLEDGEMENT_DELAY_MS = 2_500;
+
+    /** A new term or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
+    private static final int MAX_LISTS_PER_TURN = 32;
+
+    private final LeaderContext context;
+    private final DeferredTask flushTask;
+    private final List<Channel> channels = new ArrayList<>();
+    private final IntLinkedOpenHashSet changedShards = new IntLinkedOpenHashSet();
+    /** Their lists only drop closed moves, so they wait for another change or the next tick, which saves a log entry. */
+    private final IntLinkedOpenHashSet lazyShards = new IntLinkedOpenHashSet();
+
+    private final IntLinkedOpenHashSet unacknowledgedShards = new IntLinkedOpenHashSet();
+    private double roundTripMs = INITIAL_ROUND_TRIP_MS;
+    private boolean continuationScheduled;
+    private boolean closed;
+
+    private static final class Channel {
+        final Set<TrackedCopy> copies = new LinkedHashSet<>();
+        Envelope message = Envelope.getDefaultInstance();
+        long sequence;
+        long acknowledgedSequence;
+        long builtMs;
+        long sentMs;
+        /** When the shard last acknowledged a list, or was last up to date. */
+        long progressMs;
+
+        int resendCount;
+    }
+
+    public DirectiveSender(LeaderContext context) {
+        this.context = context;
+        flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
+    }
+
+    public Collection<TrackedCopy> getCopies(int shard) {
+        return getChannel(shard).copies;
+    }
+
+    /** Lists the copy for both of its shards, with its present phase. */
+    public void publishCopy(TrackedCopy tracked) {
+        for (int shard : new int[] {tracked.copy.getRecipient(), tracked.copy.getDonor()}) {
+            getChannel(shard).copies.add(tracked);
+            markChanged(shard);
+            if (tracked.copy.isCommitted()) {
+                // Drains and frozen chunks wait for these lists.
+                changedShards.addAndMoveToFirst(shard);
+            }
+        }
+    }
+
+    public void withdrawCopy(TrackedCopy tracked) {
+        for (int shard : new int[] {tracked.copy.getDonor(), tracked.copy.getRecipient()}) {
+            if (!getChannel(shard).copies.remove(tracked)) {
+                continue;
+            }
+            if (tracked.copy.isCommitted()) {
+                lazyShards.add(shard);
+            } else {
+                markChanged(shard);
+            }
+        }
+    }
+
+    public void markChanged(int shard) {
+        changedShards.add(shard);
+        flushTask.request();
+    }
+
+    public void markAllChanged() {
+        IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markChanged);
+    }
+
+    /** Gives their first list to the shards that have none of this term. */
+    public void markNewShards() {
+        IntStream.range(0, context.state().getTopology().getShardsCount())
+                .filter(shard -> getChannel(shard).sequence == 0)
+                .forEach(this::markChanged);
+    }
+
+    public void onReport(ShardReport report, boolean hasNewLeader) {
+        int shard = report.getShard();
+        Channel channel = getChannel(shard);
+        if (report.getTerm() == context.term() && report.getSequence() > channel.acknowledgedSequence) {
+            channel.acknowledgedSequence = report.getSequence();
+            channel.progressMs = context.getNowMs();
+            context.laggingShards().remove(shard);
+        }
+        if (channel.acknowledgedSequence < channel.sequence) {
+            if (!Decisions.includes(channel.message.getDirective().getDecisionsList(), report.getDecision())
+                    && context.state().decisions.contains(report.getDecision())) {
+                // The shard has missed so many leaderships that the list did not show its decision.
+                markChanged(shard);
+            } else if (hasNewLeader) {
+                channel.resendCount = 0;
+                sendList(shard, channel);
+            }
+        } else if (unacknowledgedShards.remove(shard)) {
+            roundTripMs += (Math.min(context.getNowMs() - channel.builtMs, MAX_RESEND_DELAY_MS) - roundTripMs) / 16;
+        }
+    }
+
+    public void onTick() {
+        lazyShards.forEach(this::markChanged);
+        long firstDelayMs = Math.max(MIN_RESEND_DELAY_MS, (long) (2 * roundTripMs));
+        unacknowledgedShards.forEach(shard -> {
+            Channel channel = getChannel(shard);
+            if (context.getNowMs() - channel.progressMs >= MAX_ACKNOWLEDGEMENT_DELAY_MS) {
+                context.laggingShards().add(shard);
+            }
+            long delayMs = Math.min(MAX_RESEND_DELAY_MS, firstDelayMs << Math.min(channel.resendCount, 3));
+            if (context.getNowMs() - channel.sentMs >= delayMs) {
+                context.hitProbe(CoordinatorProbe.DIRECTIVE_RESENT);
+                channel.resendCount++;
+                sendList(shard, channel);
+            }
+        });
+    }
+
+    /** Sends every changed list, and returns the sequence number that each lagging shard has yet to acknowledge. */
+    public Int2LongLinkedOpenHashMap collectUnacknowledged() {
+        changedShards.addAll(lazyShards);
+        sendLists(changedShards.size());
+        Int2LongLinkedOpenHashMap sequences = new Int2LongLinkedOpenHashMap();
+        unacknowledgedShards.forEach(shard -> sequences.put(shard, getChannel(shard).sequence));
+        return sequences;
+    }
+
+    public long getAcknowledgedSequence(int shard) {
+        return getChannel(shard).acknowledgedSequence;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private void sendChangedLists() {
+        sendLists(Math.min(MAX_LISTS_PER_TURN, changedShards.size()));
+        if (canSend() && !changedShards.isEmpty() && !continuationScheduled) {
+            continuationScheduled = true;
+            context.env().scheduler().schedule(1, () -> {
+                continuationScheduled = false;
+                flushTask.request();
+            });
+        }
+    }
+
+    /** A leader that has entered a later term may already have applied entries that its own term must not list. */
+    private boolean canSend() {
+        return !closed && context.replica().getTerm() == context.term();
+    }
+
+    private void sendLists(int listCount) {
+        for (int count = 0; count < listCount && canSend(); count++) {
+            int shard = changedShards.removeFirstInt();
+            lazyShards.remove(shard);
+            if (context.state().membership.getStatus(shard) == ShardStatus.SHARD_STATUS_FORMING) {
+                continue;
+            }
+            Channel channel = getChannel(shard);
+            channel.sequence++;
+            channel.message = Envelope.newBuilder()
+                    .setDirective(Directives.createDirective(context, shard, channel.sequence, channel.copies))
+                    .build();
+            channel.builtMs = context.getNowMs();
+            channel.resendCount = 0;
+            if (unacknowledgedShards.add(shard)) {
+                channel.progressMs = context.getNowMs();
+            }
+            sendList(shard, channel);
+        }
+    }
+
+    private void sendList(int shard, Channel channel) {
+        if (context.state().isRolledBack()) {
+            return;
+        }
+        channel.sentMs = context.getNowMs();
+        int leaderNode = context.reports().getLeaderNode(shard);
+        List<Integer> nodes = leaderNode != 0 && channel.resendCount == 0
+                ? List.of(leaderNode)
+                : context.state().getTopology().getShards(shard).getReplicasList();
+        nodes.forEach(node -> context.env().network().send(node, Lane.CONTROL, channel.message));
+    }
+
+    private Channel getChannel(int shard) {
+        while (channels.size() <= shard) {
+            channels.add(new Channel());
+        }
+        return channels.get(shard);
+    }
+}

@@ -1,0 +1,67 @@
+package io.shardfence.coordinator.move;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.state.Copy;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.CopyDirective;
+import io.shardfence.protocol.wire.Directive;
+import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.Topology;
+import java.util.Collection;
+
+/** Derives a shard's list from applied state. Only the freeze phase, the throttle and the deferral of catch-up come from the leader's memory. */
+final class Directives {
+    private Directives() {}
+
+    static Directive createDirective(LeaderContext context, int shard, long sequence, Collection<TrackedCopy> copies) {
+        Topology topology = context.state().getTopology();
+        Directive.Builder directive = Directive.newBuilder()
+                .setShard(shard)
+                .setTerm(context.term())
+                .setSequence(sequence)
+                .setLeadershipId(context.leadershipId())
+                .addAllDecisions(context.state()
+                        .decisions
+                        .listDecisions(context.reports().getReport(shard).getDecision()))
+                .setCoordinatorNode(context.env().nodeId())
+                .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
+                .setScrubRequestCount(context.state().getScrubRequestCount())
+                .setChunkCount(topology.getChunkCount())
+                .setInitialChunks(topology.getShards(shard).getInitialChunks());
+        if (context.state().backups.getRowVersioning().getVersion() > 0) {
+            directive.setRowVersioning(context.state().backups.getRowVersioning());
+        }
+        copies.forEach(tracked -> directive.addCopies(createCopyDirective(tracked, shard)));
+        return directive.build();
+    }
+
+    private static CopyDirective createCopyDirective(TrackedCopy tracked, int shard) {
+        Copy copy = tracked.copy;
+        CopyDirective.Builder directive = CopyDirective.newBuilder()
+                .setCopyId(copy.getId())
+                .setDonor(copy.getDonor())
+                .setRecipient(copy.getRecipient())
+                .setMoveId(copy.getMoveId())
+                .setPhase(getPhase(tracked))
+                .setCatchUpDeferred(tracked.catchUpDeferred && !tracked.freezeDirected)
+                .setMapVersion(copy.getMapVersion());
+        if (tracked.job != null && copy.isOpen()) {
+            directive.setBytesPerSecond(tracked.job.throttle.getCopyBytesPerSecond());
+            tracked.job.latencyBudgetUs.ifPresent(directive::setLatencyBudgetUs);
+        }
+        if (!tracked.getSide(shard).knowsRanges) {
+            for (int index = 0; index < copy.getRangeCount(); index++) {
+                directive.addRanges(ChunkSpace.createRange(copy.getRangeStart(index), copy.getRangeEnd(index)));
+            }
+        }
+        return directive.build();
+    }
+
+    private static MovePhase getPhase(TrackedCopy tracked) {
+        if (tracked.copy.isCommitted()) {
+            return MovePhase.MOVE_PHASE_COMMITTED;
+        }
+        return tracked.freezeDirected ? MovePhase.MOVE_PHASE_FREEZE : MovePhase.MOVE_PHASE_COPY;
+    }
+}

@@ -1,0 +1,143 @@
+package io.shardfence.coordinator.move;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.state.ActionResult;
+import io.shardfence.coordinator.state.Copy;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.OpenMove;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Proposes OpenMove, and accounts for the slots, chunks and load that the applied state does not show. */
+public final class MoveOpener {
+    /**
+     * These hold whatever {@code max_concurrent_moves} says. A server sends a few copies at a time, so further moves would
+     * only queue, and each lengthens every list, report and stop.
+     */
+    private static final int MAX_SLOT_COUNT = 4096;
+
+    private static final int MAX_MOVES_PER_SHARD = 256;
+
+    private final LeaderContext context;
+    private final Proposer proposer;
+    private final ShardLoads loads;
+    private final RecipientHealth recipientHealth;
+    private final PinnedChunks pinnedChunks;
+    private final IntLinkedOpenHashSet proposedChunks = new IntLinkedOpenHashSet();
+    private final Map<String, Integer> unloggedSlotsByJob = new LinkedHashMap<>();
+    private int unloggedSlotCount;
+    private int catchUpCount;
+    private int committingSlotCount;
+
+    public MoveOpener(LeaderContext context, Proposer proposer, ShardLoads loads) {
+        this.context = context;
+        this.proposer = proposer;
+        this.loads = loads;
+        recipientHealth = new RecipientHealth(context);
+        pinnedChunks = new PinnedChunks(context);
+    }
+
+    public PinnedChunks getPinnedChunks() {
+        return pinnedChunks;
+    }
+
+    public RecipientHealth getRecipientHealth() {
+        return recipientHealth;
+    }
+
+    public int getMaxSlotCount() {
+        return Math.min(MAX_SLOT_COUNT, context.state().getSettings().getMaxConcurrentMoves());
+    }
+
+    public int getFreeSlotCount() {
+        return getMaxSlotCount() - context.state().copies.getSlotCount() - unloggedSlotCount + committingSlotCount;
+    }
+
+    public int getSlotCount(String job) {
+        return context.state().copies.getSlotCount(job) + unloggedSlotsByJob.getOrDefault(job, 0);
+    }
+
+    /** Returns the number of open moves that hold a slot. A catch-up may already have the slot of a proposed commit. */
+    public int getMovesInFlight() {
+        return context.state().getMovesInFlight() + Math.max(0, catchUpCount - committingSlotCount);
+    }
+
+    /** Returns whether a new copy of one chunk may have {@code shard} as its donor or recipient. */
+    public boolean canAddCopy(int shard) {
+        return loads.getSingleMoveCount(shard) < MAX_MOVES_PER_SHARD && context.isResponsive(shard);
+    }
+
+    /** Takes or releases the slot with which a reshard's scanned copy sends its changes. */
+    public void setCatchingUp(TrackedCopy tracked, boolean catchingUp) {
+        if (tracked.catchingUp != catchingUp) {
+            tracked.catchingUp = catchingUp;
+            catchUpCount += catchingUp ? 1 : -1;
+            countSlots(tracked.copy.getJob(), catchingUp ? 1 : -1);
+        }
+    }
+
+    public boolean isChunkHeld(int chunk, int owner) {
+        return proposedChunks.contains(chunk) || context.state().copies.isChunkHeld(chunk, owner);
+    }
+
+    /** Opens a move of one chunk for a drain {@code job}, or for the balancer if that is empty. Returns its size bound. */
+    public long openSingleMove(int chunk, int recipient, String job) {
+        int donor = context.state().map.getOwner(chunk);
+        OpenMove open = OpenMove.newBuilder()
+                .setChunk(chunk)
+                .setChunkCount(context.state().getTopology().getChunkCount())
+                .setDonor(donor)
+                .setRecipient(recipient)
+                .setJob(job)
+                .setKeepsCopy(true)
+                .setByteCount(context.reports().getSizeBound(donor, chunk))
+                .build();
+        proposedChunks.add(chunk);
+        loads.projectProposal(open, 1);
+        proposeMove(open, 1, result -> {
+            proposedChunks.remove(chunk);
+            loads.projectProposal(open, -1);
+        });
+        return open.getByteCount();
+    }
+
+    public void openExistingCopy(Copy copy, Consumer<ActionResult> callback) {
+        OpenMove open = OpenMove.newBuilder()
+                .setCopyId(copy.getId())
+                .setDonor(copy.getDonor())
+                .setRecipient(copy.getRecipient())
+                .setJob(copy.getJob())
+                .build();
+        loads.countKeptCopy(copy, -1);
+        proposeMove(open, copy.isScanned() ? 0 : 1, result -> {
+            loads.countKeptCopy(copy, 1);
+            callback.accept(result);
+        });
+    }
+
+    /** Counts the move's slot as free at once, so that its successor opens in the same log entry. */
+    void commitMove(TrackedCopy tracked) {
+        int slotCount = tracked.copy.holdsSlot() ? 1 : 0;
+        committingSlotCount += slotCount;
+        proposer.submitAction(
+                CoordinatorAction.newBuilder().setCommitMove(tracked.createCommit()),
+                result -> committingSlotCount -= slotCount);
+    }
+
+    private void proposeMove(OpenMove open, int slotCount, Consumer<ActionResult> callback) {
+        countSlots(open.getJob(), slotCount);
+        proposer.submitAction(CoordinatorAction.newBuilder().setOpenMove(open), result -> {
+            countSlots(open.getJob(), -slotCount);
+            callback.accept(result);
+        });
+    }
+
+    private void countSlots(String job, int increment) {
+        unloggedSlotCount += increment;
+        unloggedSlotsByJob.merge(job, increment, Integer::sum);
+        unloggedSlotsByJob.remove(job, 0);
+    }
+}

@@ -1,0 +1,244 @@
+package io.shardfence.coordinator.move;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.monitor.NodeLiveness;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.space.GrowthMonitor;
+import io.shardfence.coordinator.space.ShardWeights;
+import io.shardfence.coordinator.state.Copy;
+import io.shardfence.protocol.wire.OpenMove;
+import io.shardfence.protocol.wire.ShardInfo;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each shard's load: its bytes plus a fixed cost per chunk, less the bytes by which its share exceeds the mean. A copy in flight may or may not commit, so the load is an
+ * interval. A move that reduces the imbalance between a donor's minimum and a recipient's maximum does so in any case.
+ */
+public final class ShardLoads {
+    public static final long CHUNK_COST_BYTES = 64 << 10;
+
+    /** A large cluster measures its disks less often, which keeps that work near 1% of the thread. */
+    private static final int MEASURED_NODES_PER_MS = 4;
+
+    private final LeaderContext context;
+    private final List<Projection> projections = new ArrayList<>();
+
+    private final Long2LongLinkedOpenHashMap singleMoveBytesByPair = new Long2LongLinkedOpenHashMap();
+    private final Int2LongLinkedOpenHashMap reservedBytesByServer = new Int2LongLinkedOpenHashMap();
+    private final GrowthMonitor growth;
+    private double[] weights = {};
+    private boolean awaitsWeights = true;
+    private Set<Integer> shardsAwaitingReplicas = Set.of();
+    private long roomExpectedUntilMs = Long.MIN_VALUE;
+    private boolean hasReplicaBacklog;
+    private boolean hasUnevenServer;
+    private long nextDeviationCheckMs = Long.MIN_VALUE;
+    private long meanBytes;
+    private @Nullable DiskSpace diskSpace;
+    private long diskSpaceExpiryMs;
+
+    private static final class Projection {
+        long incomingBytes;
+        long outgoingBytes;
+        long outgoingLoad;
+        long incomingLoad;
+        int singleMoveCount;
+        int keptCopyCount;
+        long singleOutgoingLoad;
+        long singleIncomingLoad;
+    }
+
+    public ShardLoads(LeaderContext context) {
+        this.context = context;
+        growth = new GrowthMonitor(context);
+    }
+
+    /** Takes the weights of the final placement, or null while that is unknown. {@code movingShards} have yet to get there, and {@code dueShards} wait only for their turn. */
+    public void setWeights(double @Nullable [] finalWeights, Set<Integer> movingShards, Set<Integer> dueShards) {
+        hasReplicaBacklog = !movingShards.isEmpty();
+        awaitsWeights = finalWeights == null;
+        weights = finalWeights == null ? weights : finalWeights;
+        shardsAwaitingReplicas = dueShards;
+    }
+
+    /** Returns whether a replica of the shard is about to move, which would copy each chunk that arrives now a second time. */
+    public boolean awaitsReplicaMove(int shard) {
+        return shardsAwaitingReplicas.contains(shard);
+    }
+
+    /** Returns whether replica moves may yet give room to a shard that has none. */
+    public boolean expectsRoom() {
+        return context.getNowMs() < roomExpectedUntilMs;
+    }
+
+    /** Returns whether the weights are about to change, so that a chunk moved now might have to move again. */
+    public boolean awaitsWeights() {
+        return awaitsWeights;
+    }
+
+    public void onTick() {
+        long totalBytes = 0;
+        int sharingCount = 0;
+        for (ShardInfo shard : context.state().getTopology().getShardsList()) {
+            totalBytes += context.reports().getReport(shard.getId()).getByteCount();
+            sharingCount += ShardWeights.sharesLoad(shard) ? 1 : 0;
+            if (shard.getRebalancing() || hasReplicaBacklog) {
+                roomExpectedUntilMs = context.getNowMs() + DiskSpace.RECLAIM_DELAY_MS;
+            }
+        }
+        meanBytes = totalBytes / Math.max(1, sharingCount);
+        growth.onTick();
+        if (context.getNowMs() >= nextDeviationCheckMs) {
+            nextDeviationCheckMs = context.getNowMs() + NodeLiveness.HEARTBEAT_INTERVAL_MS;
+            hasUnevenServer = ServerDeviations.hasUnevenServer(context, shard -> getWeight(shard) * (double) meanBytes);
+        }
+        diskSpace = context.getNowMs() < diskSpaceExpiryMs ? diskSpace : null;
+    }
+
+    public boolean hasUnevenServer() {
+        return hasUnevenServer;
+    }
+
+    public long getRecentGrowthBytes() {
+        return growth.getRecentGrowthBytes();
+    }
+
+    /** Returns the disks as of a recent tick, with the moves proposed since. */
+    public DiskSpace getDiskSpace() {
+        if (diskSpace == null
+                || diskSpace.getTopologyVersion()
+                        != context.state().getTopology().getVersion()) {
+            diskSpace = createDiskSpace();
+            diskSpaceExpiryMs =
+                    context.getNowMs() + context.state().getTopology().getNodesCount() / MEASURED_NODES_PER_MS;
+        }
+        return diskSpace;
+    }
+
+    /** Returns a separate instance, on which a plan may reserve space. */
+    public DiskSpace createDiskSpace() {
+        DiskSpace space = new DiskSpace(context, shard -> getProjection(shard).incomingBytes);
+        reservedBytesByServer.forEach(space::reserveOnServer);
+        return space;
+    }
+
+    /** Counts the bytes of a proposed action, which the state shows only once it is applied. The result releases them. */
+    public Runnable reserveRoom(Int2LongMap bytesByServer) {
+        countReservation(bytesByServer, 1);
+        return () -> countReservation(bytesByServer, -1);
+    }
+
+    private void countReservation(Int2LongMap bytesByServer, int sign) {
+        for (Int2LongMap.Entry entry : bytesByServer.int2LongEntrySet()) {
+            reservedBytesByServer.addTo(entry.getIntKey(), sign * entry.getLongValue());
+            reservedBytesByServer.remove(entry.getIntKey(), 0);
+            diskSpace = null;
+        }
+    }
+
+    /** Returns the bytes that moves and copies, other than those of reshards, take from the shard. */
+    public long getOutgoingBytes(int shard) {
+        return getProjection(shard).outgoingBytes;
+    }
+
+    public long getLoad(int shard) {
+        return getOwnedLoad(shard) - (long) ((getWeight(shard) - 1) * (double) meanBytes);
+    }
+
+    private double getWeight(int shard) {
+        return shard < weights.length ? weights[shard] : 1;
+    }
+
+    public long getOwnedLoad(int shard) {
+        return context.reports().getReport(shard).getByteCount()
+                + CHUNK_COST_BYTES * context.state().map.getChunkCount(shard);
+    }
+
+    public long getMinLoad(int shard) {
+        return getLoad(shard) - getProjection(shard).outgoingLoad;
+    }
+
+    public long getMaxLoad(int shard) {
+        return getLoad(shard) + getProjection(shard).incomingLoad;
+    }
+
+    /** Returns the shard's proposed and unclosed moves, other than those of reshards. */
+    int getSingleMoveCount(int shard) {
+        return getProjection(shard).singleMoveCount - getProjection(shard).keptCopyCount;
+    }
+
+    /** Counts {@code copy} as one without a move if {@code sign} is 1, and undoes that if {@code sign} is -1. */
+    void countKeptCopy(Copy copy, int sign) {
+        if (!copy.isReshard()) {
+            getProjection(copy.getDonor()).keptCopyCount += sign;
+            getProjection(copy.getRecipient()).keptCopyCount += sign;
+        }
+    }
+
+    /** Returns the load of those moves and copies that leave the shard. */
+    public long getSingleOutgoingLoad(int shard) {
+        return getProjection(shard).singleOutgoingLoad;
+    }
+
+    public long getSingleIncomingLoad(int shard) {
+        return getProjection(shard).singleIncomingLoad;
+    }
+
+    /** Returns the bytes of those moves and copies that go from {@code donor} to {@code recipient}. */
+    public long getSingleMoveBytes(int donor, int recipient) {
+        return singleMoveBytesByPair.get(getPairKey(donor, recipient));
+    }
+
+    public static long getPairKey(int donor, int recipient) {
+        return ((long) donor << Integer.SIZE) | recipient;
+    }
+
+    /** Adds a copy to the projection if {@code sign} is 1, and removes it if {@code sign} is -1. */
+    public void projectCopy(TrackedCopy tracked, int sign) {
+        Copy copy = tracked.copy;
+        projectBytes(copy.getDonor(), copy.getRecipient(), sign * tracked.totalByteCount, copy.isReshard());
+        long load = tracked.totalByteCount + CHUNK_COST_BYTES * copy.getChunkCount();
+        projectLoad(copy.getDonor(), copy.getRecipient(), sign * load, copy.isReshard() ? 0 : sign);
+        countKeptCopy(copy, tracked.moveId == 0 ? sign : 0);
+    }
+
+    void projectProposal(OpenMove open, int sign) {
+        projectBytes(open.getDonor(), open.getRecipient(), sign * open.getByteCount(), false);
+        if (sign > 0 && diskSpace != null) {
+            diskSpace.reserveOnShard(open.getRecipient(), open.getByteCount());
+        }
+        projectLoad(open.getDonor(), open.getRecipient(), sign * (open.getByteCount() + CHUNK_COST_BYTES), sign);
+    }
+
+    private void projectBytes(int donor, int recipient, long byteCount, boolean isReshard) {
+        getProjection(donor).outgoingBytes += isReshard ? 0 : byteCount;
+        getProjection(recipient).incomingBytes += byteCount;
+    }
+
+    private void projectLoad(int donor, int recipient, long load, int moveCount) {
+        getProjection(donor).outgoingLoad += load;
+        getProjection(donor).singleMoveCount += moveCount;
+        getProjection(recipient).incomingLoad += load;
+        getProjection(recipient).singleMoveCount += moveCount;
+        if (moveCount != 0) {
+            getProjection(donor).singleOutgoingLoad += load;
+            getProjection(recipient).singleIncomingLoad += load;
+            long pairKey = getPairKey(donor, recipient);
+            singleMoveBytesByPair.addTo(pairKey, load - moveCount * CHUNK_COST_BYTES);
+            singleMoveBytesByPair.remove(pairKey, 0);
+        }
+    }
+
+    private Projection getProjection(int shard) {
+        while (projections.size() <= shard) {
+            projections.add(new Projection());
+        }
+        return projections.get(shard);
+    }
+}

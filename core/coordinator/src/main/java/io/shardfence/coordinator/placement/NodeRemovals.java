@@ -1,0 +1,177 @@
+package io.shardfence.coordinator.placement;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.job.CapacityCheck;
+import io.shardfence.coordinator.move.ProgressMeter;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.move.WaitReasons;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobProgress;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** What only the leader knows of the removal of a server: its size, whether it fits, and how far it is. */
+public final class NodeRemovals {
+    private static final long SAMPLE_INTERVAL_MS = 500;
+
+    private final LeaderContext context;
+    private final ShardLoads loads;
+    private final ReplicaRepair repair;
+    private final Map<String, Measurement> measurementsByJob = new LinkedHashMap<>();
+    private long nextSampleMs = Long.MIN_VALUE;
+
+    private record Measurement(ProgressMeter meter, long remainingBytes) {}
+
+    public NodeRemovals(LeaderContext context, ShardLoads loads, ReplicaRepair repair) {
+        this.context = context;
+        this.loads = loads;
+        this.repair = repair;
+    }
+
+    /** Returns the fields that the leader logs with {@code change}, so that every replica decides it alike. */
+    public CoordinatorAction assessChange(ChangeNodeCommand change) {
+        // The server may be added by an entry that is not applied yet, and its removal is a job all the same.
+        NodeInfo server = Objects.requireNonNullElse(
+                context.state().membership.findNode(change.getRemove()), NodeInfo.getDefaultInstance());
+        List<ShardInfo> shards = listHostedShards(server);
+        Set<Integer> lostServers = ServerStates.classifyServers(
+                        context, context.state().getTopology())
+                .lost();
+        CoordinatorAction.Builder action = CoordinatorAction.newBuilder()
+                .setRequiresOneSpelling(true)
+                .addAllSilentServers(lostServers)
+                .setRemovalProgress(JobProgress.newBuilder()
+                        .setReplicasTotal(shards.size())
+                        .setReplicasDone(0)
+                        .setBytesTotal(
+                                shards.stream().mapToLong(this::getRowBytes).sum()));
+        if (!change.hasNode() && context.liveness().isAlive(server.getId())) {
+            findCapacityRefusal(server, shards, lostServers).ifPresent(action::setCapacityRefusal);
+        }
+        return action.build();
+    }
+
+    public void onTick() {
+        if (context.getNowMs() < nextSampleMs) {
+            return;
+        }
+        nextSampleMs = context.getNowMs() + SAMPLE_INTERVAL_MS;
+        measurementsByJob.keySet().removeIf(job -> !context.state().canOpenMoves(job));
+        context.state().jobs.getAllActive().stream()
+                .filter(ActiveJob::isNodeRemoval)
+                .forEach(this::measureProgress);
+    }
+
+    public Job describeJob(ActiveJob active) {
+        NodeInfo server = getServer(active);
+        List<ShardInfo> shards = listHostedShards(server);
+        Measurement measurement = measureProgress(active);
+        Job.Builder job = active.getDescription().toBuilder()
+                .setForecast(measurement.meter().createForecast(measurement.remainingBytes(), 0));
+        JobProgress.Builder progress = job.getProgressBuilder();
+        progress.setBytesTotal(Math.max(
+                        progress.getBytesTotal(),
+                        shards.stream().mapToLong(this::getRowBytes).sum()))
+                .setBytesDone(progress.getBytesTotal() - measurement.remainingBytes())
+                .setReplicasTotal(Math.max(progress.getReplicasTotal(), shards.size()))
+                .setReplicasDone(progress.getReplicasTotal() - shards.size());
+        if (active.isPaused()) {
+            job.setWaitingFor(WaitReasons.OPERATOR);
+        } else if (context.state().holds.isHeld() && context.liveness().isAlive(server.getId())) {
+            job.setState(JobState.JOB_STATE_PAUSED).setWaitingFor(WaitReasons.HOLDS);
+        } else {
+            explainWait(shards).ifPresent(job::setWaitingFor);
+        }
+        return job.build();
+    }
+
+    private Optional<String> explainWait(List<ShardInfo> shards) {
+        Optional<String> silentShard = WaitReasons.explainShards(
+                context, shards.stream().map(ShardInfo::getId).toList());
+        if (silentShard.isPresent()) {
+            return silentShard;
+        }
+        if (shards.stream().anyMatch(Topologies::isChangingReplicas)) {
+            return RebuildText.describeFirstRebuild(context, shards.stream());
+        }
+        return shards.stream()
+                .filter(ShardInfo::hasPlannedMove)
+                .map(shard -> "chunk moves that make room on "
+                        + context.liveness().getNodeName(shard.getPlannedMove().getToNode()))
+                .findFirst()
+                .or(() -> Optional.of("a server that can take its replicas; see `status`")
+                        .filter(reason -> repair.isBlocked()));
+    }
+
+    private Optional<String> findCapacityRefusal(NodeInfo server, List<ShardInfo> shards, Set<Integer> lostServers) {
+        DiskSpace space = loads.createDiskSpace();
+        Topology topology = context.state().getTopology();
+        long neededBytes = shards.stream()
+                .filter(shard -> Topologies.getPlannedReplicas(shard).contains(server.getId()))
+                .mapToLong(shard -> space.getReplicaBytes(shard.getId()))
+                .sum();
+        long roomBytes = Membership.getMembers(topology, NodeRole.NODE_ROLE_SERVER).stream()
+                .filter(other -> other != server.getId() && !lostServers.contains(other))
+                .mapToLong(other -> Math.min(
+                        neededBytes, space.getServerRoom(other, space.getTransferLimit(other, DiskSpace.HARD_LIMIT))))
+                .sum();
+        return roomBytes >= neededBytes
+                ? Optional.empty()
+                : Optional.of("the job does not fit: " + server.getName() + " stores about "
+                        + CapacityCheck.formatBytes(neededBytes) + ", and the other servers have room for "
+                        + CapacityCheck.formatBytes(roomBytes));
+    }
+
+    private Measurement measureProgress(ActiveJob job) {
+        long remainingBytes = listHostedShards(getServer(job)).stream()
+                .mapToLong(this::getRemainingBytes)
+                .sum();
+        Measurement previous = measurementsByJob.computeIfAbsent(
+                job.getId(), id -> new Measurement(new ProgressMeter(context), remainingBytes));
+        if (remainingBytes < previous.remainingBytes()) {
+            previous.meter().recordProgress(previous.remainingBytes() - remainingBytes, 0);
+        }
+        Measurement latest = new Measurement(previous.meter(), remainingBytes);
+        measurementsByJob.put(job.getId(), latest);
+        return latest;
+    }
+
+    private long getRemainingBytes(ShardInfo shard) {
+        return getRowBytes(shard)
+                - context.listNewMembers(shard)
+                        .mapToLong(member -> ReplicaProgress.getCopiedBytes(member, getRowBytes(shard)))
+                        .max()
+                        .orElse(0);
+    }
+
+    private List<ShardInfo> listHostedShards(NodeInfo server) {
+        return context.state().getTopology().getShardsList().stream()
+                .filter(shard -> shard.getReplicasList().contains(server.getId()))
+                .toList();
+    }
+
+    private long getRowBytes(ShardInfo shard) {
+        return context.reports().getReport(shard.getId()).getByteCount();
+    }
+
+    private NodeInfo getServer(ActiveJob job) {
+        return Objects.requireNonNull(
+                context.state().membership.findNode(job.getDescription().getNode()));
+    }
+}

@@ -1,0 +1,338 @@
+package io.shardfence.coordinator.placement;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.move.WaitReasons;
+import io.shardfence.coordinator.space.DiskSizes;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ActiveJob;
+import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.DiskSize;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a current {@link ReplicaPlan}, and withholds its optional changes under a hold. See journal/decisions/replica-repair.md. */
+public final class ReplicaRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
+
+    /** Sizes and room are no part of the inputs, so a plan that leaves anything to do is made again after this time. */
+    private static final long PLAN_LIFETIME_MS = 1_000;
+
+    /** A server that keeps restarting, or a long repair timeout, postpones optional moves for no longer. */
+    private static final long MAX_SETTLING_WAIT_MS = 90_000;
+
+    private static final int MAX_DESCRIPTION_COUNT = 10;
+
+    private final LeaderContext context;
+    private final ShardLoads loads;
+    private final DiskSizes diskSizes;
+    private @Nullable ReplicaPlan finishedPlan;
+
+    /** The inputs of the latest plan, if that was discarded because the set of servers is changing. */
+    private ReplicaPlan.@Nullable Inputs postponedInputs;
+
+    private long lastStableMs;
+    private boolean planning;
+    private long expiryMs;
+    private long mapVersion;
+
+    /** When moves that may shrink a shard, or free room for a replica, were last running, due or held. */
+    private long lastActivityMs;
+
+    public ReplicaRepair(LeaderContext context, ShardLoads loads) {
+        this.context = context;
+        this.loads = loads;
+        diskSizes = new DiskSizes(context);
+        lastStableMs = context.getNowMs();
+    }
+
+    List<DiskSize> planDiskSizes() {
+        return diskSizes.planUpdate();
+    }
+
+    /** Returns the shards whose placement should change now. */
+    List<ShardInfo> planChanges() {
+        ReplicaPlan plan = advancePlan();
+        if (plan == null || plan.getChanges().isEmpty() || isWithheld(plan)) {
+            return List.of();
+        }
+        if (!stillFits(plan)) {
+            expiryMs = context.getNowMs();
+            return List.of();
+        }
+        if (!plan.isOptional() && plan.getChanges().stream().anyMatch(Topologies::isChangingReplicas)) {
+            context.hitProbe(CoordinatorProbe.REPLICA_REPLACED);
+            LOG.info(
+                    "rebuilding replicas of {} shards: term={} lost_nodes={} leaving_nodes={}",
+                    plan.getChanges().size(),
+                    context.term(),
+                    plan.getInputs().servers().lost(),
+                    plan.getInputs().servers().leaving());
+        }
+        return plan.getChanges();
+    }
+
+    /** Keeps chunk moves from taking the room of proposed replicas. The result releases it. */
+    Runnable reserveRoom(List<ShardInfo> changes) {
+        return loads.reserveRoom(countAddedBytes(changes));
+    }
+
+    /** Returns whether the latest plan found a move that is needed but cannot begin. */
+    boolean isBlocked() {
+        return finishedPlan != null && !finishedPlan.getBlockers().isEmpty();
+    }
+
+    /** Returns whether a plan is being computed. */
+    boolean isPlanning() {
+        return planning;
+    }
+
+    /** Returns whether the latest plan is of the present topology, and no further replica or leader is about to move. */
+    public boolean isSettled() {
+        return postponedInputs == null
+                && finishedPlan != null
+                && finishedPlan.getInputs().topologyVersion()
+                        == context.state().getTopology().getVersion()
+                && finishedPlan.getChanges().isEmpty()
+                && !finishedPlan.hasDeferredChange();
+    }
+
+    public List<String> describePendingWork() {
+        ReplicaPlan plan = advancePlan();
+        List<ShardInfo> changes = plan == null || isWithheld(plan) ? List.of() : plan.getChanges();
+        List<String> work = new ArrayList<>();
+        long shardCount = Stream.concat(
+                        listChangingShards().filter(shard -> !shard.getChangePaused()), changes.stream())
+                .map(ShardInfo::getId)
+                .distinct()
+                .count();
+        if (shardCount > 0) {
+            work.add(shardCount + (shardCount == 1 ? " shard is moving" : " shards are moving")
+                    + " a replica or a leader");
+        }
+        long pausedCount =
+                listChangingShards().filter(ShardInfo::getChangePaused).count();
+        if (pausedCount > 0) {
+            work.add(pausedCount + (pausedCount == 1 ? " replica move is" : " replica moves are") + " paused");
+        }
+        if (!planDiskSizes().isEmpty()) {
+            work.add("the sizes of the disks have changed");
+        }
+        describeAwaitedRepairs().forEach(work::add);
+        if (plan == null) {
+            work.add(findUnsettledServer()
+                    .filter(server -> postponedInputs != null)
+                    .map(server ->
+                            "optional moves wait until server " + server.getName() + " runs steadily or is given up")
+                    .orElse("the placement of replicas is being planned"));
+            return work;
+        }
+        if (isWithheld(plan)) {
+            work.add("optional moves of replicas or leaders wait for " + WaitReasons.HOLDS);
+        } else if (changes.isEmpty() && plan.hasDeferredChange()) {
+            work.add("further replica moves wait for "
+                    + (shardCount == 0 && context.state().holds.isHeld()
+                            ? WaitReasons.HOLDS
+                            : "earlier moves of chunks or replicas"));
+        }
+        plan.getBlockers().stream()
+                .limit(MAX_DESCRIPTION_COUNT)
+                .map(blocker -> context.state().holds.isHeld() && blocker.startsWith(ReplicaPlanner.NEEDS_CHUNK_MOVES)
+                        ? blocker + "; they wait for " + WaitReasons.HOLDS
+                        : blocker)
+                .forEach(work::add);
+        return work;
+    }
+
+    /** Returns the moves that the latest plan has yet to begin, as each shard's final replicas. */
+    Map<Integer, List<Integer>> getDeferredTargets() {
+        return finishedPlan == null ? Map.of() : finishedPlan.getBacklog().targetsByShard();
+    }
+
+    private Stream<String> describeAwaitedRepairs() {
+        ServerStates servers =
+                ServerStates.classifyServers(context, context.state().getTopology());
+        return Membership.getMembers(context.state().getTopology(), NodeRole.NODE_ROLE_SERVER).stream()
+                .filter(server -> !context.liveness().isWorking(server)
+                        && !servers.lost().contains(server)
+                        && !servers.inMaintenance().contains(server)
+                        && !loads.getDiskSpace().getShards(server).isEmpty())
+                .limit(MAX_DESCRIPTION_COUNT)
+                .map(server -> "the repair of server " + context.liveness().getNodeName(server) + " begins in "
+                        + (context.state().getSettings().getRepairTimeoutMs()
+                                        - context.liveness().getSilentMs(server)
+                                        + 999)
+                                / 1000
+                        + " s unless it returns");
+    }
+
+    private boolean isWithheld(ReplicaPlan plan) {
+        return context.state().holds.isHeld()
+                && plan.isOptional()
+                && !plan.getChanges().isEmpty();
+    }
+
+    private Stream<ShardInfo> listChangingShards() {
+        return context.state().getTopology().getShardsList().stream().filter(Topologies::isChangingReplicas);
+    }
+
+    /** Starts a plan if one is due, and returns the latest finished plan if it is for the present inputs, or null. */
+    private @Nullable ReplicaPlan advancePlan() {
+        ReplicaPlan.Inputs inputs = collectInputs();
+        boolean isCurrent = postponedInputs == null
+                && finishedPlan != null
+                && finishedPlan.getInputs().equals(inputs);
+        if (context.state().holds.isHeld()
+                || context.state().copies.hasBalancerCopy()
+                || context.state().getMapVersion() != mapVersion
+                || listChangingShards().anyMatch(ShardInfo::getRebalancing)) {
+            lastActivityMs = context.getNowMs();
+        }
+        mapVersion = context.state().getMapVersion();
+        lastStableMs = findUnsettledServer().isEmpty() ? context.getNowMs() : lastStableMs;
+        if (!planning && (!(isCurrent || inputs.equals(postponedInputs)) || context.getNowMs() >= expiryMs)) {
+            startPlan(inputs);
+        }
+        return isCurrent ? finishedPlan : null;
+    }
+
+    private void startPlan(ReplicaPlan.Inputs inputs) {
+        PlacementSnapshot snapshot = PlacementSnapshot.takeSnapshot(
+                context,
+                context.state().getTopology(),
+                inputs.servers(),
+                loads.createDiskSpace(),
+                this::isRemovalForced);
+        ReplicaPlan.Backlog backlog = getValidBacklog(snapshot);
+        long idleMs = context.getNowMs() - lastActivityMs;
+        planning = true;
+        context.env()
+                .scheduler()
+                .computeInBackground(
+                        () -> new ReplicaPlan(snapshot, inputs, backlog, idleMs), plan -> onPlan(plan, backlog));
+    }
+
+    /** Other servers or disks call for another final placement. */
+    private ReplicaPlan.Backlog getValidBacklog(PlacementSnapshot snapshot) {
+        return finishedPlan != null
+                        && finishedPlan.getTopology().getShardsCount()
+                                == snapshot.topology().getShardsCount()
+                        && finishedPlan
+                                .getTopology()
+                                .getNodesList()
+                                .equals(snapshot.topology().getNodesList())
+                        && finishedPlan
+                                .getTopology()
+                                .getDiskSizesList()
+                                .equals(snapshot.topology().getDiskSizesList())
+                        && finishedPlan
+                                .getInputs()
+                                .servers()
+                                .lost()
+                                .equals(snapshot.servers().lost())
+                ? finishedPlan.getBacklog()
+                : ReplicaPlan.Backlog.EMPTY;
+    }
+
+    private void onPlan(ReplicaPlan plan, ReplicaPlan.Backlog earlier) {
+        planning = false;
+        boolean hasNewDraft = !earlier.targetsByShard()
+                .keySet()
+                .containsAll(plan.getBacklog().targetsByShard().keySet());
+        if (hasNewDraft
+                && context.getNowMs() - lastStableMs < MAX_SETTLING_WAIT_MS
+                && findUnsettledServer().isPresent()) {
+            expiryMs = context.getNowMs() + PLAN_LIFETIME_MS;
+            postponedInputs = plan.getInputs();
+            loads.setWeights(null, Set.of(), Set.of());
+            return;
+        }
+        finishedPlan = plan;
+        postponedInputs = null;
+        expiryMs = !plan.getBacklog().equals(earlier)
+                        || plan.hasLackedRoom()
+                        || plan.hasDeferredChange()
+                        || !plan.getChanges().isEmpty()
+                ? context.getNowMs() + PLAN_LIFETIME_MS
+                : Long.MAX_VALUE;
+        lastActivityMs = hasNewDraft ? context.getNowMs() : lastActivityMs;
+        loads.setWeights(plan.getWeights(), plan.getBacklog().targetsByShard().keySet(), plan.getDueShards());
+    }
+
+    /** Finds a server that has just appeared, as others may be about to, or whose loss is about to be decided. */
+    private Optional<NodeInfo> findUnsettledServer() {
+        return context.state().getTopology().getNodesList().stream()
+                .filter(node ->
+                        node.getRole() == NodeRole.NODE_ROLE_SERVER && !ServerStates.isInMaintenance(context, node))
+                .filter(node -> context.liveness().getUnsteadyMs(node.getId()) < MAX_SETTLING_WAIT_MS)
+                .filter(node -> context.liveness().isWorking(node.getId())
+                        ? !context.liveness().isSteady(node.getId())
+                        : context.liveness().getSilentMs(node.getId())
+                                < Math.min(
+                                        MAX_SETTLING_WAIT_MS,
+                                        context.state().getSettings().getRepairTimeoutMs()))
+                .findFirst();
+    }
+
+    /** A removal that version 0.3.0 began has no job, and no check of the spread. */
+    private boolean isRemovalForced(NodeInfo server) {
+        List<ActiveJob> jobs = context.state().jobs.listRemovals(server.getName());
+        return jobs.isEmpty()
+                || jobs.stream().anyMatch(job -> job.getDescription().getForce());
+    }
+
+    /** Chunk moves and jobs that began after the plan's snapshot may have taken the room that it counted on. */
+    private boolean stillFits(ReplicaPlan plan) {
+        DiskSpace space = loads.createDiskSpace();
+        return countAddedBytes(plan.getChanges()).int2LongEntrySet().stream()
+                .allMatch(added -> space.getServerRoom(added.getIntKey(), DiskSpace.HARD_LIMIT) > added.getLongValue());
+    }
+
+    private Int2LongMap countAddedBytes(List<ShardInfo> changes) {
+        Int2LongLinkedOpenHashMap bytesByServer = new Int2LongLinkedOpenHashMap();
+        for (ShardInfo changed : changes) {
+            ShardInfo shard = context.state().getTopology().getShards(changed.getId());
+            long byteCount = loads.getDiskSpace().getReplicaBytes(shard.getId());
+            changed.getReplicasList().stream()
+                    .filter(server -> !shard.getReplicasList().contains(server))
+                    .forEach(server -> bytesByServer.addTo(server, byteCount));
+            if (shard.hasPlannedMove()
+                    && shard.getPlannedMove().getToNode()
+                            != changed.getPlannedMove().getToNode()) {
+                // A planned replica already counts on its server.
+                bytesByServer.addTo(shard.getPlannedMove().getToNode(), -byteCount);
+            }
+        }
+        bytesByServer.values().removeIf(byteCount -> byteCount <= 0);
+        return bytesByServer;
+    }
+
+    private ReplicaPlan.Inputs collectInputs() {
+        Topology topology = context.state().getTopology();
+        // The founders of a forming shard must agree on its members, and a shard without a leader cannot change them.
+        List<Integer> ledShards = topology.getShardsList().stream()
+                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING
+                        && context.reports().getLeaderNode(shard.getId()) != 0)
+                .map(ShardInfo::getId)
+                .toList();
+        return new ReplicaPlan.Inputs(
+                topology.getVersion(), ServerStates.classifyServers(context, topology), ledShards);
+    }
+}

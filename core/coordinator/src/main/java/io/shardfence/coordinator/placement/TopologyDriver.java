@@ -1,0 +1,128 @@
+package io.shardfence.coordinator.placement;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.OperationRates;
+import io.shardfence.coordinator.context.Proposer;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.CoordinatorAction;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.UpdateTopology;
+import java.util.List;
+import java.util.Optional;
+
+/** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
+public final class TopologyDriver {
+    private static final long MIN_INTERVAL_MS = 100;
+    /** Every server receives every version, so a large cluster changes its topology less often. */
+    private static final long SHARD_RECORDS_SENT_PER_MS = 1_000;
+
+    private final LeaderContext context;
+    private final Proposer proposer;
+    private final ReplicaRepair repair;
+    private final OperationRates rates;
+    private long nextRunMs = Long.MIN_VALUE;
+    private boolean proposed;
+
+    public TopologyDriver(LeaderContext context, Proposer proposer, ReplicaRepair repair, OperationRates rates) {
+        this.context = context;
+        this.proposer = proposer;
+        this.repair = repair;
+        this.rates = rates;
+    }
+
+    public void onTick() {
+        if (proposed || context.getNowMs() < nextRunMs) {
+            return;
+        }
+        Topology topology = context.state().getTopology();
+        nextRunMs = context.getNowMs()
+                + Math.max(
+                        MIN_INTERVAL_MS,
+                        (long) topology.getNodesCount() * topology.getShardsCount() / SHARD_RECORDS_SENT_PER_MS);
+        UpdateTopology.Builder update = UpdateTopology.newBuilder()
+                .setExpectedVersion(topology.getVersion())
+                .setExpectsNoHold(!context.state().holds.isHeld());
+        ServerStates servers = ServerStates.classifyServers(context, topology);
+        ReplicaMoveSupervisor supervisor = new ReplicaMoveSupervisor(context, servers);
+        topology.getShardsList()
+                .forEach(shard -> completeChange(shard)
+                        .or(() -> supervisor.reviseMove(shard))
+                        .or(() -> rates.updateLeaderWeight(shard))
+                        .ifPresent(update::addShards));
+        topology.getNodesList().stream()
+                .filter(node -> hasLeft(topology, node, servers))
+                .forEach(node -> update.addRemovedNodes(node.getId()));
+        update.addAllDiskSizes(repair.planDiskSizes());
+        if (isEmpty(update)) {
+            update.addAllShards(repair.planChanges());
+            nextRunMs = repair.isPlanning() && isEmpty(update) ? context.getNowMs() : nextRunMs;
+        }
+        if (!isEmpty(update)) {
+            proposed = true;
+            Runnable releaseRoom = repair.reserveRoom(update.getShardsList());
+            proposer.submitAction(
+                    CoordinatorAction.newBuilder()
+                            .setUpdateTopology(update)
+                            .addAllSilentServers(update.getRemovedNodesList().stream()
+                                    .filter(servers.lost()::contains)
+                                    .toList()),
+                    result -> {
+                        proposed = false;
+                        releaseRoom.run();
+                    });
+        }
+    }
+
+    private static boolean isEmpty(UpdateTopology.Builder update) {
+        return update.getShardsCount() + update.getRemovedNodesCount() + update.getDiskSizesCount() == 0;
+    }
+
+    private Optional<ShardInfo> completeChange(ShardInfo shard) {
+        int id = shard.getId();
+        if (shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
+            // A shard that has acted on unknown decisions is of an earlier creation. Its next report logs the rollback.
+            return context.reports().getLeaderNode(id) == 0
+                            || !context.state()
+                                    .decisions
+                                    .contains(context.reports().getReport(id).getDecision())
+                    ? Optional.empty()
+                    : Optional.of(shard.toBuilder()
+                            .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
+                            .addAllFounders(
+                                    shard.getReplicasList().stream().allMatch(context.liveness()::isWorking)
+                                            ? List.of()
+                                            : shard.getReplicasList())
+                            .build());
+        }
+        if (Topologies.isChangingReplicas(shard)
+                && context.reports().getConvergedVersion(id)
+                        >= context.state().membership.getPlacementVersion(id)
+                && shard.getTargetReplicasList().containsAll(context.reports().getConvergedVoters(id))) {
+            return Optional.of(shard.toBuilder()
+                    .clearRebalancing()
+                    .clearChangePaused()
+                    .clearCancelsChange()
+                    .clearFounders()
+                    .clearReplicas()
+                    .addAllReplicas(shard.getTargetReplicasList())
+                    .build());
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasLeft(Topology topology, NodeInfo node, ServerStates servers) {
+        if (!node.getLeaving()) {
+            return false;
+        }
+        return node.getRole() == NodeRole.NODE_ROLE_COORDINATOR
+                ? context.replica().hasTargetMembers()
+                : servers.needsReplacement(node.getId())
+                        && topology.getShardsList().stream()
+                                .noneMatch(shard -> shard.getReplicasList().contains(node.getId()));
+    }
+}

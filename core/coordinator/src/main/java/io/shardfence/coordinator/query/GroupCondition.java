@@ -1,0 +1,176 @@
+package io.shardfence.coordinator.query;
+
+import io.shardfence.coordinator.placement.RebuildText;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.wire.GroupProblem;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.Severity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one Raft group can do now.
+ *
+ * @param outage why the group serves nothing, or null
+ */
+record GroupCondition(
+        int group, List<MemberHealth> members, @Nullable String outage) {
+    boolean isServing() {
+        return outage == null;
+    }
+
+    boolean isAvailable() {
+        return getSpareCount() >= 0;
+    }
+
+    int getUsableCount() {
+        return isServing()
+                ? (int) members.stream()
+                        .filter(member -> member.getVoter() && isUsable(member))
+                        .count()
+                : 0;
+    }
+
+    /** A member that is being rebuilt may complete a quorum, but is no spare, because it cannot lead. */
+    int getSpareCount() {
+        int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
+        if (spareCount > 0
+                && hasCutLink()
+                && !listVoters().stream().allMatch(voter -> hasQuorumWithout(voter, listVoters()))) {
+            return 0;
+        }
+        int rebuildingCount =
+                (int) members.stream().filter(GroupCondition::isRebuildingVoter).count();
+        return spareCount < 0 && getUsableCount() > 0 ? Math.min(0, spareCount + rebuildingCount) : spareCount;
+    }
+
+    boolean hasUnusableMember() {
+        return !members.stream().allMatch(GroupCondition::isUsable);
+    }
+
+    /** Returns whether a usable voter does not hear another, so that they could not elect each other. */
+    boolean hasCutLink() {
+        return members.stream()
+                .anyMatch(member -> listUnheardVoters(member).findAny().isPresent());
+    }
+
+    List<Integer> listVoters() {
+        return members.stream()
+                .filter(MemberHealth::getVoter)
+                .map(MemberHealth::getNode)
+                .toList();
+    }
+
+    /**
+     * A restarted replica recovers from a majority that excludes itself, so the same count decides whether the group
+     * goes on meanwhile and whether {@code node} can return. It must hold in each membership on the way to
+     * {@code targetVoters}, because the leader may promote or remove a member while {@code node} is down.
+     */
+    boolean keepsQuorumWithout(int node, List<Integer> targetVoters) {
+        List<Integer> voters = listVoters();
+        List<Integer> union =
+                Stream.concat(voters.stream(), targetVoters.stream()).distinct().toList();
+        List<Integer> promoted = Stream.concat(voters.stream(), Stream.of(node).filter(union::contains))
+                .distinct()
+                .toList();
+        return isAvailable()
+                && (!union.contains(node)
+                        || Stream.of(voters, promoted, union, targetVoters)
+                                .allMatch(nodes -> hasQuorumWithout(node, nodes) && canRecover(node, nodes)));
+    }
+
+    GroupProblem describeProblem(IntFunction<String> nodeNames) {
+        List<String> reasons = new ArrayList<>();
+        if (!isAvailable()) {
+            reasons.add(isServing() ? "too few replicas can acknowledge a write" : outage);
+        } else if (!hasUnusableMember() && !hasCutLink()) {
+            reasons.add(members.size() == 1 ? "it has only 1 replica" : "it has only " + members.size() + " replicas");
+        }
+        members.stream()
+                .filter(member -> !isUsable(member))
+                .forEach(member -> reasons.add(nodeNames.apply(member.getNode()) + " " + describeState(member)));
+        members.forEach(member -> listUnheardVoters(member)
+                .forEach(other ->
+                        reasons.add(nodeNames.apply(member.getNode()) + " does not hear " + nodeNames.apply(other))));
+        Severity severity = !isAvailable()
+                ? Severity.SEVERITY_UNAVAILABLE
+                : getSpareCount() == 0 ? Severity.SEVERITY_NO_SPARE : Severity.SEVERITY_DEGRADED;
+        return GroupProblem.newBuilder()
+                .setGroup(Groups.formatName(group))
+                .setSeverity(severity)
+                .setReason(String.join("; ", reasons))
+                .build();
+    }
+
+    private boolean hasQuorumWithout(int node, List<Integer> futureVoters) {
+        List<Integer> usable = listOtherUsableVoters(node, futureVoters);
+        return usable.stream()
+                .anyMatch(
+                        candidate -> countLinkedVoters(candidate, usable) >= Groups.getQuorumSize(futureVoters.size()));
+    }
+
+    /** The links of an unusable {@code node} are not judged, because all voters suspect a node that is down. */
+    private boolean canRecover(int node, List<Integer> futureVoters) {
+        return members.stream().noneMatch(member -> member.getNode() == node && isUsable(member))
+                || countLinkedVoters(node, listOtherUsableVoters(node, futureVoters))
+                        >= Groups.getQuorumSize(futureVoters.size());
+    }
+
+    /** A node that is not yet a voter counts, because it is promoted only once it is usable. */
+    private List<Integer> listOtherUsableVoters(int node, List<Integer> futureVoters) {
+        return futureVoters.stream()
+                .filter(voter -> voter != node
+                        && members.stream()
+                                .noneMatch(
+                                        member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))
+                .toList();
+    }
+
+    private long countLinkedVoters(int node, List<Integer> voters) {
+        return voters.stream()
+                .filter(voter -> hearsVoter(node, voter) && hearsVoter(voter, node))
+                .count();
+    }
+
+    private boolean hearsVoter(int node, int voter) {
+        return members.stream()
+                .noneMatch(member -> member.getNode() == node
+                        && member.getSuspectedMembersList().contains(voter));
+    }
+
+    private Stream<Integer> listUnheardVoters(MemberHealth member) {
+        return member.getVoter() && isUsable(member)
+                ? member.getSuspectedMembersList().stream()
+                        .filter(node -> members.stream().anyMatch(other -> other.getNode() == node && isUsable(other)))
+                : Stream.empty();
+    }
+
+    /** Returns whether the member acknowledges writes while it receives a snapshot. */
+    static boolean isRebuildingVoter(MemberHealth member) {
+        return member.getVoter()
+                && member.getAcknowledgesWrites()
+                && member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT;
+    }
+
+    private static boolean isUsable(MemberHealth member) {
+        return member.getState() == ReplicaState.REPLICA_STATE_USABLE;
+    }
+
+    private static String describeState(MemberHealth member) {
+        return switch (member.getState()) {
+            case REPLICA_STATE_UNREACHABLE -> "is unreachable";
+            case REPLICA_STATE_RECOVERING -> "is recovering";
+            case REPLICA_STATE_RECEIVING_SNAPSHOT ->
+                "is receiving a snapshot" + RebuildText.formatDetails(member.getRebuild());
+            case REPLICA_STATE_LAGGING -> "lags behind";
+            case REPLICA_STATE_DISK_FULL -> "has a nearly full disk";
+            case REPLICA_STATE_DISK_HUNG -> "has a hung disk";
+            case REPLICA_STATE_SHUTTING_DOWN -> "is shutting down";
+            case REPLICA_STATE_USABLE, REPLICA_STATE_UNSPECIFIED, UNRECOGNIZED -> "is not yet reported on";
+        };
+    }
+}

@@ -1,0 +1,241 @@
+package io.shardfence.coordinator.query;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.monitor.HealthProber;
+import io.shardfence.coordinator.placement.PlacementWarnings;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CheckReply;
+import io.shardfence.protocol.wire.GroupHealth;
+import io.shardfence.protocol.wire.GroupProblem;
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.Topology;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the groups, for {@code status} from the recent heartbeats, and for the checks from a round of probes. */
+public record HealthQueries(LeaderContext context, HealthProber prober) {
+    private static final int MAX_LISTED_PROBLEM_COUNT = 100;
+
+    /** A smaller coordinator group has no spare replica by its operator's choice, and holds no rows. */
+    private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+
+    private static final Set<ReplicaState> RESPONSIVE_STATES = EnumSet.of(
+            ReplicaState.REPLICA_STATE_USABLE,
+            ReplicaState.REPLICA_STATE_LAGGING,
+            ReplicaState.REPLICA_STATE_DISK_FULL,
+            ReplicaState.REPLICA_STATE_SHUTTING_DOWN);
+
+    List<GroupCondition> assessShards() {
+        return context.state().getTopology().getShardsList().stream()
+                .map(this::assessRecently)
+                .toList();
+    }
+
+    GroupCondition assessCoordinators() {
+        return assessGroup(Groups.COORDINATOR, prober.describeCoordinators());
+    }
+
+    /** Describes the first of {@code groups}, the most severe first. */
+    List<GroupProblem> describeProblems(List<GroupCondition> groups) {
+        return groups.stream()
+                .sorted(Comparator.comparingInt(group -> Integer.signum(group.getSpareCount())))
+                .limit(MAX_LISTED_PROBLEM_COUNT)
+                .map(group -> group.describeProblem(context.liveness()::getNodeName))
+                .toList();
+    }
+
+    public AdminReply.Builder answerCheck(AdminRequest request, Map<Integer, GroupHealth> probed) {
+        List<GroupCondition> groups = IntStream.concat(
+                        IntStream.of(Groups.COORDINATOR),
+                        IntStream.range(0, context.state().getTopology().getShardsCount()))
+                .mapToObj(group -> assessGroup(group, probed.get(group)))
+                .toList();
+        return request.hasCanRestart()
+                ? checkRestart(request.getCanRestart().getNode(), groups)
+                : AdminReply.newBuilder().setClusterHealth(checkHealth(groups));
+    }
+
+    private CheckReply.Builder checkHealth(List<GroupCondition> groups) {
+        List<GroupCondition> failing = groups.stream()
+                .filter(group -> group.getSpareCount() < getRequiredSpareCount(group))
+                .toList();
+        CheckReply.Builder reply = createReply(failing);
+        if (context.state().isRolledBack()) {
+            return reply.setOk(false).setSummary(ClusterState.ROLLBACK_REASON);
+        }
+        if (context.state().restores.isUnfinished()) {
+            return reply.setOk(false).setSummary(Restores.UNFINISHED_REASON);
+        }
+        long unavailableCount =
+                failing.stream().filter(group -> !group.isAvailable()).count();
+        return reply.setSummary(
+                failing.isEmpty()
+                        ? "every shard serves and has a usable spare replica"
+                                + new PlacementWarnings(context)
+                                        .describeSpread().stream()
+                                                .map(warning -> ", but " + warning)
+                                                .findFirst()
+                                                .orElse("")
+                        : "of " + groups.size() + " groups, " + unavailableCount + " cannot acknowledge a write and "
+                                + (failing.size() - unavailableCount) + " have no spare replica");
+    }
+
+    /** A member that a replica move adds or has removed impairs nothing while the other members leave a spare replica. */
+    boolean isImpaired(GroupCondition group) {
+        if (group.group() == Groups.COORDINATOR || group.getSpareCount() < 1) {
+            return !group.isAvailable() || group.hasUnusableMember() || group.hasCutLink();
+        }
+        ShardInfo shard = context.state().getTopology().getShards(group.group());
+        return group.members().stream()
+                .anyMatch(member ->
+                        member.getState() != ReplicaState.REPLICA_STATE_USABLE && !isInTransit(shard, member));
+    }
+
+    private boolean isInTransit(ShardInfo shard, MemberHealth member) {
+        int node = member.getNode();
+        return !shard.getReplicasList().contains(node)
+                || (!member.getVoter()
+                        && context.liveness().isWorking(node)
+                        && member.getState() != ReplicaState.REPLICA_STATE_DISK_FULL);
+    }
+
+    /** A retired shard holds no row. It matters only that it can answer stale routes and snapshots. */
+    boolean isRetired(GroupCondition group) {
+        return group.group() != Groups.COORDINATOR
+                && context.state().membership.getStatus(group.group()) == ShardStatus.SHARD_STATUS_RETIRED;
+    }
+
+    private int getRequiredSpareCount(GroupCondition group) {
+        boolean isSmallCoordinatorGroup =
+                group.group() == Groups.COORDINATOR && group.listVoters().size() < MIN_REDUNDANT_VOTER_COUNT;
+        return isSmallCoordinatorGroup || isRetired(group) ? 0 : 1;
+    }
+
+    private AdminReply.Builder checkRestart(String name, List<GroupCondition> groups) {
+        Optional<NodeInfo> node = context.state().getTopology().getNodesList().stream()
+                .filter(candidate -> candidate.getName().equals(name))
+                .findFirst();
+        if (node.isEmpty()) {
+            return AdminReply.newBuilder().setError(Outcomes.createNotFound("the cluster has no node " + name));
+        }
+        List<GroupCondition> failing = groups.stream()
+                .filter(group -> !group.keepsQuorumWithout(node.get().getId(), listTargetVoters(group.group())))
+                .toList();
+        return AdminReply.newBuilder()
+                .setCanRestart(createReply(failing)
+                        .setSummary(
+                                failing.isEmpty()
+                                        ? "every group keeps a usable quorum without " + name
+                                        : failing.size() + " of " + groups.size()
+                                                + " groups would have no usable quorum without " + name));
+    }
+
+    private CheckReply.Builder createReply(List<GroupCondition> failing) {
+        return CheckReply.newBuilder()
+                .setOk(failing.isEmpty())
+                .addAllProblems(describeProblems(failing))
+                .setProblemCount(failing.size());
+    }
+
+    private GroupCondition assessRecently(ShardInfo shard) {
+        int id = shard.getId();
+        int leaderNode = context.reports().getLeaderNode(id);
+        GroupHealth recent = context.liveness().findGroupHealth(id);
+        // A report outlasts the health of the same term, as after its leader has resigned for lack of a quorum.
+        boolean isNewLeader = context.reports().getReport(id).getRaftTerm()
+                > context.liveness().getHealthTerm(id);
+        if (leaderNode == 0 || (recent == null && !isNewLeader)) {
+            return assessGroup(id, null);
+        }
+        GroupHealth.Builder health =
+                Objects.requireNonNullElseGet(recent, () -> presumeQuorum(shard, leaderNode)).toBuilder();
+        // The heartbeat may come from a leader that has died since.
+        health.getMembersBuilderList().stream()
+                .filter(member ->
+                        member.getNode() != leaderNode && !context.liveness().isConnected(member.getNode()))
+                .forEach(member -> member.setState(ReplicaState.REPLICA_STATE_UNREACHABLE));
+        return assessGroup(id, health.build());
+    }
+
+    /** A new leader's first report precedes its next heartbeat. The report proves a quorum, but no spare replica. */
+    private GroupHealth presumeQuorum(ShardInfo shard, int leaderNode) {
+        List<Integer> voters = shard.getTargetReplicasList().stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(node -> node != leaderNode)
+                        .thenComparing(node -> !context.liveness().isReachable(node)))
+                .toList();
+        GroupHealth.Builder health = GroupHealth.newBuilder();
+        for (int node : voters) {
+            boolean isInQuorum = health.getMembersCount() < Groups.getQuorumSize(voters.size());
+            health.addMembers(createVoter(
+                    node, isInQuorum ? ReplicaState.REPLICA_STATE_USABLE : ReplicaState.REPLICA_STATE_UNSPECIFIED));
+        }
+        return health.build();
+    }
+
+    /** {@code health} is null if no leader of the group is heard from. */
+    private GroupCondition assessGroup(int group, @Nullable GroupHealth health) {
+        if (health == null) {
+            List<MemberHealth> members = listTargetVoters(group).stream()
+                    .map(node -> createVoter(node, getProcessState(group, node)))
+                    .toList();
+            return new GroupCondition(group, members, "no leader reports");
+        }
+        List<MemberHealth> voters =
+                health.getMembersList().stream().filter(MemberHealth::getVoter).toList();
+        long responsiveCount = voters.stream()
+                .filter(voter ->
+                        RESPONSIVE_STATES.contains(voter.getState()) || GroupCondition.isRebuildingVoter(voter))
+                .count();
+        String outage = null;
+        if (responsiveCount < Groups.getQuorumSize(voters.size())) {
+            outage = "its leader has no quorum";
+        } else if (group != Groups.COORDINATOR
+                && context.reports().getReport(group).getSequence() == 0) {
+            outage = "it is forming";
+        }
+        return new GroupCondition(group, health.getMembersList(), outage);
+    }
+
+    private ReplicaState getProcessState(int group, int node) {
+        if (!context.liveness().isReachable(node)) {
+            return ReplicaState.REPLICA_STATE_UNREACHABLE;
+        }
+        return context.liveness().getRecentHeartbeat(node).getWaitingReplicasList().stream()
+                        .anyMatch(waiting -> waiting.getGroup() == group)
+                ? ReplicaState.REPLICA_STATE_RECOVERING
+                : ReplicaState.REPLICA_STATE_USABLE;
+    }
+
+    private List<Integer> listTargetVoters(int group) {
+        Topology topology = context.state().getTopology();
+        return group == Groups.COORDINATOR
+                ? Membership.getMembers(topology, NodeRole.NODE_ROLE_COORDINATOR)
+                : topology.getShards(group).getTargetReplicasList();
+    }
+
+    private static MemberHealth createVoter(int node, ReplicaState state) {
+        return MemberHealth.newBuilder()
+                .setNode(node)
+                .setVoter(true)
+                .setState(state)
+                .build();
+    }
+}

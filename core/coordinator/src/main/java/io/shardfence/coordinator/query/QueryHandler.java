@@ -1,0 +1,145 @@
+package io.shardfence.coordinator.query;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.move.ShardLoads;
+import io.shardfence.coordinator.placement.NodePlanTask;
+import io.shardfence.coordinator.state.ChunkMap;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.AuditRecord;
+import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.protocol.wire.HistoryQuery;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.JobsReply;
+import io.shardfence.protocol.wire.MapQuery;
+import io.shardfence.protocol.wire.MapReply;
+import io.shardfence.protocol.wire.OwnedChunk;
+import io.shardfence.protocol.wire.PageQuery;
+import io.shardfence.protocol.wire.RulesReply;
+import io.shardfence.protocol.wire.TimelineReply;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/** Answers queries from the applied state, once a quorum has confirmed that it is current. */
+public record QueryHandler(LeaderContext context, StatusQueries status, JobQueries jobs, ShardLoads loads) {
+    private static final int DEFAULT_PAGE_SIZE = 1_000;
+    private static final int MAX_PAGE_SIZE = 10_000;
+
+    /** Each audit or job record costs a read of the store, while thousands of changes share one. */
+    private static final int RECORDS_PER_STEP = 64;
+
+    private static final int CHANGES_PER_STEP = 1_024;
+
+    public QueryTask createTask(AdminRequest request) {
+        ClusterState state = context.state();
+        AdminReply.Builder reply = AdminReply.newBuilder();
+        return switch (request.getKindCase()) {
+            case STATUS ->
+                () -> reply.setStatus(
+                        request.getStatus().getBrief()
+                                ? status.describeBriefStatus().build()
+                                : status.describeStatus());
+            case SHARDS -> () -> reply.setShards(status.describeShards());
+            case MOVES -> status.listMoves(request.getMoves());
+            case JOB -> () -> findJob(request.getJob().getJob());
+            case JOBS -> listRecords(request.getJobs(), this::listJobs);
+            case PLAN -> () -> jobs.planJob(request.getPlan());
+            case NODE_PLAN -> new NodePlanTask(context, loads, jobs.removals(), request.getNodePlan());
+            case TOP_CHUNKS ->
+                () -> reply.setTopChunks(new ChunkQueries(context).listTopChunks(request.getTopChunks()));
+            case HISTORY -> listHistory(request.getHistory());
+            case MAP -> () -> reply.setMap(listChunks(request.getMap()));
+            case OUTCOME -> () -> findOutcome(request.getOutcome().getId());
+            case AUDIT -> listRecords(request.getAudit(), this::listCommands);
+            case RULES ->
+                () -> reply.setRules(RulesReply.newBuilder().addAllRules(state.placementRules.describeRules()));
+            case TIMELINE ->
+                () -> reply.setTimeline(TimelineReply.newBuilder().addAllEvents(state.timeline.getEvents()));
+            case TOPOLOGY -> () -> reply.setTopology(state.getTopology()).setMapVersion(state.getMapVersion());
+            case COMMAND, STEP_DOWN, ROUTE_PAGE, CLUSTER_HEALTH, CAN_RESTART, KIND_NOT_SET ->
+                throw new IllegalArgumentException(request.getKindCase() + " is not a query of the leader's state");
+        };
+    }
+
+    private AdminReply.Builder findJob(String id) {
+        Job job = context.state().findJob(id);
+        return job == null
+                ? createNotFound("job " + id + " does not exist")
+                : AdminReply.newBuilder().setJob(jobs.describeJob(job));
+    }
+
+    private AdminReply.Builder findOutcome(String id) {
+        AuditRecord record = context.state().findCommand(id);
+        return record == null
+                ? createNotFound("no command with id " + id + " is recorded")
+                : AdminReply.newBuilder().setCommand(context.state().commands.createReply(record, true));
+    }
+
+    private static QueryTask listRecords(PageQuery query, BiFunction<String, Integer, AdminReply.Builder> partReader) {
+        return new PageBuilder(query.getCursor(), getPageSize(query.getLimit()), RECORDS_PER_STEP, partReader);
+    }
+
+    private AdminReply.Builder listJobs(String cursor, int limit) {
+        List<Job> part = context.state().jobs.listJobs(getFirstIndex(cursor), limit);
+        JobsReply.Builder reply = JobsReply.newBuilder()
+                .addAllJobs(part.stream().map(jobs::describeJob).toList());
+        findNextCursor(cursor, part.size(), context.state().jobs.getCount()).ifPresent(reply::setNext);
+        return AdminReply.newBuilder().setJobs(reply);
+    }
+
+    private AdminReply.Builder listCommands(String cursor, int limit) {
+        List<AuditRecord> part = context.state().commands.listRecords(getFirstIndex(cursor), limit);
+        AuditReply.Builder reply = AuditReply.newBuilder().addAllCommands(part);
+        findNextCursor(cursor, part.size(), context.state().commands.getCount()).ifPresent(reply::setNext);
+        return AdminReply.newBuilder().setAudit(reply);
+    }
+
+    private QueryTask listHistory(HistoryQuery query) {
+        long afterVersion = Math.min(query.getAfterVersion(), context.state().getMapVersion());
+        return new PageBuilder(
+                query.getCursor(),
+                getPageSize(query.getLimit()),
+                CHANGES_PER_STEP,
+                (cursor, limit) -> AdminReply.newBuilder()
+                        .setHistory(context.state().history.listChanges(afterVersion, cursor, limit)));
+    }
+
+    private MapReply listChunks(MapQuery query) {
+        ChunkMap map = context.state().map;
+        ChunkSpace space = map.getSpace();
+        int start = space.getChunk(query.getFrom());
+        int end = Math.min(space.chunkCount(), start + getPageSize(query.getLimit()));
+        MapReply.Builder reply = MapReply.newBuilder().setMapVersion(map.getVersion());
+        for (int chunk = start; chunk < end; chunk++) {
+            reply.addChunks(OwnedChunk.newBuilder()
+                    .setStart(space.getFirstPosition(chunk))
+                    .setEnd(space.getLastPosition(chunk))
+                    .setOwner(map.getOwner(chunk)));
+        }
+        return end == space.chunkCount()
+                ? reply.build()
+                : reply.setNext(space.getFirstPosition(end)).build();
+    }
+
+    private static long getFirstIndex(String cursor) {
+        return cursor.isEmpty() ? 0 : Long.parseLong(cursor);
+    }
+
+    private static Optional<String> findNextCursor(String cursor, int recordCount, long totalCount) {
+        long nextIndex = getFirstIndex(cursor) + recordCount;
+        return nextIndex < totalCount ? Optional.of(Long.toString(nextIndex)) : Optional.empty();
+    }
+
+    private static int getPageSize(int limit) {
+        return limit == 0 ? DEFAULT_PAGE_SIZE : Math.min(limit, MAX_PAGE_SIZE);
+    }
+
+    private static AdminReply.Builder createNotFound(String reason) {
+        return AdminReply.newBuilder().setError(Outcomes.createNotFound(reason));
+    }
+}

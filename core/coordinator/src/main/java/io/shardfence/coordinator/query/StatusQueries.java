@@ -1,0 +1,327 @@
+package io.shardfence.coordinator.query;
+
+import io.shardfence.coordinator.context.DailySchedule;
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.move.DirectiveSender;
+import io.shardfence.coordinator.move.MoveTracker;
+import io.shardfence.coordinator.move.TrackedCopy;
+import io.shardfence.coordinator.move.WaitReasons;
+import io.shardfence.coordinator.placement.PlacementWarnings;
+import io.shardfence.coordinator.space.DiskSpace;
+import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.Copy;
+import io.shardfence.coordinator.state.HoldLists;
+import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.DiskReport;
+import io.shardfence.protocol.wire.Hold;
+import io.shardfence.protocol.wire.Job;
+import io.shardfence.protocol.wire.MoveSummary;
+import io.shardfence.protocol.wire.MovesQuery;
+import io.shardfence.protocol.wire.MovesReply;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeSummary;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.ShardStatus;
+import io.shardfence.protocol.wire.ShardSummary;
+import io.shardfence.protocol.wire.ShardsReply;
+import io.shardfence.protocol.wire.StatusReply;
+import io.shardfence.protocol.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Describes the cluster, its shards and its moves, from applied state and the latest reports. */
+public record StatusQueries(
+        LeaderContext context,
+        HealthQueries health,
+        MoveTracker moves,
+        DirectiveSender directives,
+        BalancerQueries balancerQueries,
+        JobQueries jobs) {
+    private static final int MAX_WAITING_GROUP_COUNT = 1000;
+    private static final int MAX_NAMED_SHARD_COUNT = 10;
+    private static final int MOVES_PER_STEP = 1_024;
+    private static final long MIN_FOUNDER_SILENCE_MS = 5_000;
+
+    StatusReply.Builder describeBriefStatus() {
+        ClusterState state = context.state();
+        StatusReply.Builder status = StatusReply.newBuilder()
+                .setLeader(getNodeName(context.env().nodeId()))
+                .setTerm(context.term())
+                .setMapVersion(state.getMapVersion())
+                .addAllHolds(HoldLists.limitDetails(state.getHolds()))
+                .setTimeUs(context.getNowUs())
+                .setChunkCount(state.getTopology().getChunkCount())
+                .setShardCount(state.getTopology().getShardsCount())
+                .setClusterId(state.getClusterId());
+        if (state.restores.getRecord().getVersion() > 0) {
+            status.setRestore(state.restores.getRecord());
+        }
+        context.clock()
+                .findClockOffsetsUs()
+                .forEach((node, offsetUs) -> status.addClockOffsetsBuilder()
+                        .setNode(getNodeName(node))
+                        .setOffsetMs(offsetUs / 1_000));
+        state.backups.findLastBackup().ifPresent(status::setLastBackup);
+        return status;
+    }
+
+    StatusReply describeStatus() {
+        ClusterState state = context.state();
+        Topology topology = state.getTopology();
+        List<GroupCondition> shards = health.assessShards();
+        int servingCount = (int) shards.stream()
+                .filter(shard -> shard.isServing() && !state.restores.isUnfinished())
+                .count();
+        int unavailableCount = (int) shards.stream()
+                .filter(shard -> !shard.isAvailable() || state.restores.isUnfinished())
+                .count();
+        List<GroupCondition> impaired = Stream.concat(Stream.of(health.assessCoordinators()), shards.stream())
+                .filter(group -> !group.isAvailable() || (health.isImpaired(group) && !health.isRetired(group)))
+                .toList();
+        StatusReply.Builder status = describeBriefStatus();
+        boolean hasPendingWork = balancerQueries.describeBalancer(status);
+        boolean isSettled = !state.isRolledBack() && moves.getAll().isEmpty() && !hasPendingWork;
+        boolean balanced = isSettled
+                && unavailableCount == 0
+                && state.jobs.getAllActive().isEmpty()
+                && IntStream.range(0, topology.getShardsCount()).allMatch(context.reports()::hasChunkSizes);
+        status.setMovesCommitted(state.getMovesCommitted())
+                .setBytesMoved(state.getBytesMoved())
+                .setBalanced(balanced)
+                .setTopologyVersion(topology.getVersion())
+                .setMembershipVersion(state.membership.getMembershipVersion())
+                .setChangingGroupCount(countChangingGroups(topology))
+                .addAllActiveJobs(
+                        state.getActiveJobs().stream().map(jobs::describeJob).toList())
+                .addAllWaitingGroups(context.liveness().describeWaitingGroups(MAX_WAITING_GROUP_COUNT))
+                .setSettings(state.getSettings())
+                .setServingShardCount(servingCount)
+                .setUnavailableShardCount(unavailableCount)
+                .addAllProblems(health.describeProblems(impaired))
+                .setProblemCount(impaired.size())
+                .addAllPlacementWarnings(new PlacementWarnings(context).describeWarnings())
+                .setScrub(new ScrubQueries(context).describeScrub());
+        topology.getNodesList().stream()
+                .filter(node -> !context.liveness().isReachable(node.getId()))
+                .forEach(node -> status.addDownNodes(node.getName()));
+        state.getTopology().getNodesList().forEach(node -> addIfSlow(status, node));
+
+        if (state.isRolledBack()) {
+            status.setIdleReason(ClusterState.ROLLBACK_REASON);
+        } else if (state.restores.isUnfinished()) {
+            status.setIdleReason(Restores.UNFINISHED_REASON);
+        } else if (status.getMovesInFlight() == 0 || status.getHoldsCount() > 0) {
+            explainIdleness(status).ifPresent(status::setIdleReason);
+        }
+        return status.build();
+    }
+
+    ShardsReply describeShards() {
+        Topology topology = context.state().getTopology();
+        ShardsReply.Builder reply = ShardsReply.newBuilder()
+                .setSpareCoordinatorCount(health.assessCoordinators().getSpareCount());
+        List<GroupCondition> conditions = health.assessShards();
+        Int2IntLinkedOpenHashMap replicaCounts = new Int2IntLinkedOpenHashMap();
+        for (ShardInfo shard : topology.getShardsList()) {
+            reply.addShards(describeShard(shard, conditions.get(shard.getId())));
+            shard.getReplicasList().forEach(node -> replicaCounts.addTo(node, 1));
+        }
+        for (NodeInfo node : topology.getNodesList()) {
+            reply.addNodes(NodeSummary.newBuilder()
+                    .setId(node.getId())
+                    .setName(node.getName())
+                    .setRole(node.getRole())
+                    .setAlive(context.liveness().isReachable(node.getId()))
+                    .setLeaving(node.getLeaving())
+                    .setReplicaCount(replicaCounts.get(node.getId())));
+            NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
+            describeDisk(summary, node.getId());
+            if (ServerStates.isInMaintenance(context, node)) {
+                summary.setMaintenanceEndTimeUs(node.getMaintenanceEndTimeUs());
+            }
+        }
+        return reply.build();
+    }
+
+    private void describeDisk(NodeSummary.Builder summary, int node) {
+        DiskReport disk = context.liveness().getRecentHeartbeat(node).getDisk();
+        if (disk.getCapacityBytes() > 0) {
+            summary.setRowBytes(disk.getRowBytes())
+                    .setDiskCapacityBytes(disk.getCapacityBytes())
+                    .setDiskFreeBytes(disk.getFreeBytes())
+                    .setDiskUsedPercent((int) Math.round(100 * DiskSpace.getFullness(disk)));
+        }
+    }
+
+    /** Lists the moves that are open now and still open when their step runs. */
+    QueryTask listMoves(MovesQuery query) {
+        Iterator<TrackedCopy> remaining = moves.getAll().stream()
+                .filter(tracked -> tracked.moveId != 0)
+                .limit(query.getLimit() == 0 ? Limits.MAX_CONCURRENT_MOVES : query.getLimit())
+                .toList()
+                .iterator();
+        MovesReply.Builder reply = MovesReply.newBuilder();
+        return () -> {
+            for (int count = 0; count < MOVES_PER_STEP && remaining.hasNext(); count++) {
+                TrackedCopy tracked = remaining.next();
+                if (tracked.moveId != 0) {
+                    reply.addMoves(describeMove(tracked));
+                }
+            }
+            return remaining.hasNext() ? null : AdminReply.newBuilder().setMoves(reply);
+        };
+    }
+
+    /** A hold stops commits at once, but snapshots are safe only after a drain. */
+    private String explainHolds(List<Hold> holds) {
+        if (holds.stream().anyMatch(Hold::getAcknowledged)) {
+            return "stopped by " + holds.size() + (holds.size() == 1 ? " hold" : " holds");
+        }
+        List<Integer> shards = context.state().holds.getBlockers(holds.get(0).getStopId()).stream()
+                .flatMap(blocker -> blocker.getShardsList().stream())
+                .distinct()
+                .sorted()
+                .limit(MAX_NAMED_SHARD_COUNT)
+                .toList();
+        return "a stop is still draining the committed moves of shards " + shards;
+    }
+
+    private Optional<String> explainIdleness(StatusReply.Builder status) {
+        Optional<String> blockedFormation = explainBlockedFormation();
+        if (blockedFormation.isPresent()) {
+            return blockedFormation;
+        }
+        if (status.getUnavailableShardCount() > 0) {
+            return Optional.of(
+                    status.getUnavailableShardCount() + " of " + status.getShardCount() + " shards are unavailable");
+        }
+        if (status.getHoldsCount() > 0) {
+            return Optional.of(explainHolds(status.getHoldsList()));
+        }
+        if (status.getBalanced()) {
+            return Optional.of("the cluster is balanced");
+        }
+        for (Job job : status.getActiveJobsList()) {
+            if (job.hasWaitingFor()) {
+                return Optional.of("job " + job.getId() + " waits for " + job.getWaitingFor());
+            }
+        }
+        if (!context.laggingShards().isEmpty()) {
+            return Optional.of("shard " + context.laggingShards().iterator().nextInt()
+                    + " reports, but does not apply its directives");
+        }
+        return balancerQueries.balancer().isWindowOpen()
+                ? Optional.empty()
+                : DailySchedule.describeUnknownTimeZone(
+                                context.state().getSettings().getSchedule())
+                        .or(() -> Optional.of("outside the daily windows"));
+    }
+
+    private Optional<String> explainBlockedFormation() {
+        return context.state().getTopology().getShardsList().stream()
+                .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING)
+                .flatMap(shard -> explainBlockedFormation(shard).stream())
+                .findFirst();
+    }
+
+    private Optional<String> explainBlockedFormation(ShardInfo shard) {
+        List<String> silentFounders = shard.getReplicasList().stream()
+                .filter(node -> context.liveness().getSilentMs(node) >= MIN_FOUNDER_SILENCE_MS)
+                .map(this::getNodeName)
+                .toList();
+        if (silentFounders.isEmpty()) {
+            return Optional.empty();
+        }
+        boolean hasQuorum =
+                shard.getReplicasCount() - silentFounders.size() >= Groups.getQuorumSize(shard.getReplicasCount());
+        return Optional.of("shard " + shard.getId() + " cannot form without " + String.join(" and ", silentFounders)
+                + (hasQuorum
+                        ? " until that server is started, is being removed, or has been silent for the repair timeout"
+                        : ", which must be started"));
+    }
+
+    private ShardSummary describeShard(ShardInfo shard, GroupCondition condition) {
+        int id = shard.getId();
+        ShardSummary.Builder summary = ShardSummary.newBuilder()
+                .setShard(id)
+                .setStatus(shard.getStatus())
+                .setChunkCount(context.state().getChunkCount(id))
+                .setByteCount(context.reports().getReport(id).getByteCount())
+                .addAllReplicas(
+                        shard.getReplicasList().stream().map(this::getNodeName).toList())
+                .setLiveReplicaCount(condition.getUsableCount())
+                .setSpareReplicaCount(condition.getSpareCount())
+                .setAvailable(
+                        condition.isAvailable() && !context.state().restores.isUnfinished())
+                .setMovesInFlight((int) directives.getCopies(id).stream()
+                        .filter(TrackedCopy::holdsSlot)
+                        .count());
+        if (health.isImpaired(condition)) {
+            summary.setProblem(condition.describeProblem(this::getNodeName).getReason());
+        }
+        int leaderNode = context.reports().getLeaderNode(id);
+        return leaderNode == 0
+                ? summary.build()
+                : summary.setLeader(getNodeName(leaderNode)).build();
+    }
+
+    private MoveSummary describeMove(TrackedCopy tracked) {
+        Copy copy = tracked.copy;
+        ChunkSpace space = context.state().map.getSpace();
+        MoveSummary.Builder summary = MoveSummary.newBuilder()
+                .setId(copy.getMoveId())
+                .setStart(space.getFirstPosition(copy.getStartChunk()))
+                .setEnd(space.getLastPosition(copy.getEndChunk() - 1))
+                .setChunkCount(copy.getChunkCount())
+                .setFrom(copy.getDonor())
+                .setTo(copy.getRecipient())
+                .setPhase(describePhase(tracked))
+                .setBytesTotal(Math.max(tracked.totalByteCount, tracked.copiedByteCount))
+                .setBytesDone(tracked.copiedByteCount)
+                .setAgeMs((context.getNowUs() - copy.getOpenTimeUs()) / 1000);
+        WaitReasons.explainMove(tracked).ifPresent(summary::setWaitingFor);
+        return copy.getJob().isEmpty()
+                ? summary.build()
+                : summary.setJob(copy.getJob()).build();
+    }
+
+    private static String describePhase(TrackedCopy tracked) {
+        return switch (tracked.stage) {
+            case NO_MOVE, COPYING -> tracked.holdsSlot() ? "copying" : "scanned";
+            case CAUGHT_UP -> "caught_up";
+            case FREEZING, RECEIPTED, DECIDING -> "frozen";
+            case COMMITTED, CLOSING -> "committed";
+        };
+    }
+
+    private String getNodeName(int id) {
+        return context.liveness().getNodeName(id);
+    }
+
+    private void addIfSlow(StatusReply.Builder status, NodeInfo node) {
+        switch (context.liveness().getRecentHeartbeat(node.getId()).getSlowResource()) {
+            case SLOW_RESOURCE_NETWORK -> status.addSlowNetworkNodes(node.getName());
+            case SLOW_RESOURCE_DISK -> status.addSlowDiskNodes(node.getName());
+            case SLOW_RESOURCE_NONE, UNRECOGNIZED -> {}
+        }
+    }
+
+    private int countChangingGroups(Topology topology) {
+        long shardCount = topology.getShardsList().stream()
+                .filter(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
+                        || (Topologies.isChangingReplicas(shard) && !shard.getChangePaused()))
+                .count();
+        return (int) shardCount + (context.replica().hasTargetMembers() ? 0 : 1);
+    }
+}

@@ -1,0 +1,56 @@
+package io.shardfence.coordinator.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.fixture.StateScript;
+import io.shardfence.coordinator.monitor.NodeLiveness;
+import io.shardfence.coordinator.monitor.ShardReports;
+import io.shardfence.coordinator.state.CoordinatorRules;
+import io.shardfence.fakes.FakeNetwork;
+import io.shardfence.fakes.FakeScheduler;
+import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.wire.Directive;
+import io.shardfence.raft.Replica;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DirectiveSenderTest {
+    private final FakeScheduler scheduler = new FakeScheduler(1);
+    private final StateScript script = new StateScript(4);
+    private final List<Directive> sentDirectives = new ArrayList<>();
+
+    /** Such a list would carry a later term's state under the earlier term's fence. */
+    @Test
+    void deposedLeaderListsNothingThatItAppliedInALaterTerm() {
+        DirectiveSender sender = createSender();
+        sender.markChanged(0);
+        scheduler.runFor(10);
+
+        script.beginTerm();
+        sender.markChanged(0);
+        scheduler.runFor(10);
+
+        assertThat(sentDirectives).extracting(Directive::getSequence).containsOnly(1L);
+    }
+
+    private DirectiveSender createSender() {
+        FakeNetwork network = new FakeNetwork(scheduler);
+        network.connect(script.state.getTopology().getShards(0).getReplicas(0), scheduler.createProcess());
+        network.addFilter((sender, receiver, lane, message) -> sentDirectives.add(message.getDirective()));
+        Replica replica = (Replica) Proxy.newProxyInstance(
+                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (proxy, method, arguments) -> {
+                    assertThat(method.getName()).isIn("getTerm", "getAppliedLeadershipId");
+                    return script.term;
+                });
+        return new DirectiveSender(new LeaderContext(
+                network.connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE),
+                CoordinatorRules.DEFAULT,
+                script.state,
+                replica,
+                new ShardReports(scheduler),
+                new NodeLiveness(scheduler)));
+    }
+}

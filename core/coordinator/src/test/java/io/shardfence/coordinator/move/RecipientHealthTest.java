@@ -1,0 +1,68 @@
+package io.shardfence.coordinator.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
+import io.shardfence.protocol.Limits;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 has all chunks. Both shards are on the same three servers, so a dead one cannot be replaced. */
+class RecipientHealthTest {
+    private static final int CHUNK_COUNT = 8;
+
+    private final CoordinatorCluster cluster =
+            new CoordinatorCluster(Specs.createSpec(3, CHUNK_COUNT, 0).setStopped(true));
+
+    @Test
+    void balancerWaitsForASilentServerUntilTheRepairTimeout() {
+        setChunkBytes(Limits.MIN_TABLE_COPY_BYTES);
+        killServer();
+        cluster.scheduler.runFor(5_000);
+        cluster.releaseInitialHold();
+
+        cluster.scheduler.runFor(30_000);
+        assertThat(cluster.getChunkCounts()).containsExactly(CHUNK_COUNT, 0);
+
+        cluster.scheduler.runFor(60_000);
+        assertThat(cluster.getChunkCounts()).containsOnly(CHUNK_COUNT / 2);
+    }
+
+    @Test
+    void chunksThatTravelInTheLogDoNotWait() {
+        setChunkBytes(1_000);
+        killServer();
+        cluster.scheduler.runFor(5_000);
+        cluster.releaseInitialHold();
+
+        cluster.scheduler.runFor(30_000);
+
+        assertThat(cluster.getChunkCounts()).containsOnly(CHUNK_COUNT / 2);
+    }
+
+    @Test
+    void queuedMovesEndWithinTheGracePeriodOfASilentServer() {
+        setChunkBytes(Limits.MIN_TABLE_COPY_BYTES);
+        cluster.shards.catchesUp = false;
+        cluster.shards.awaitsCredit = true;
+        cluster.releaseInitialHold();
+        cluster.waitUntil(() -> !cluster.getMoveIds().isEmpty());
+
+        killServer();
+        cluster.scheduler.runFor(14_000);
+
+        assertThat(cluster.getMoveIds()).isEmpty();
+    }
+
+    private void setChunkBytes(long byteCount) {
+        for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {
+            cluster.shards.bytesByChunk.put(chunk, byteCount);
+        }
+        cluster.scheduler.runFor(30_000);
+    }
+
+    private void killServer() {
+        cluster.shards.deadServers.add(
+                cluster.getView().getTopology().getShards(1).getReplicas(2));
+    }
+}

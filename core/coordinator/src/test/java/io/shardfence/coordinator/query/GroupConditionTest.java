@@ -1,0 +1,43 @@
+package io.shardfence.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardfence.protocol.wire.MemberHealth;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.Severity;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupConditionTest {
+    @ParameterizedTest
+    @CsvSource({"true, SEVERITY_NO_SPARE", "false, SEVERITY_UNAVAILABLE"})
+    void rebuildingVotersCompleteAQuorumButAllowNoRestart(boolean acknowledgesWrites, Severity expectedSeverity) {
+        MemberHealth.Builder voter = MemberHealth.newBuilder().setVoter(true);
+        MemberHealth leader =
+                voter.setNode(1).setState(ReplicaState.REPLICA_STATE_USABLE).build();
+        voter.setState(ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT).setAcknowledgesWrites(acknowledgesWrites);
+        GroupCondition group = new GroupCondition(
+                0, List.of(leader, voter.setNode(2).build(), voter.setNode(3).build()), null);
+        assertThat(group.describeProblem(String::valueOf).getSeverity()).isEqualTo(expectedSeverity);
+        assertThat(group.listVoters()).noneMatch(node -> group.keepsQuorumWithout(node, group.listVoters()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, REPLICA_STATE_USABLE, false", "5, REPLICA_STATE_USABLE, true", "3, REPLICA_STATE_UNREACHABLE, true"
+    })
+    void usableVoterMayRestartOnlyWithLinksToAQuorumOfTheOthers(int voterCount, ReplicaState state, boolean expected) {
+        List<MemberHealth.Builder> members = IntStream.rangeClosed(1, voterCount)
+                .mapToObj(node -> MemberHealth.newBuilder()
+                        .setNode(node)
+                        .setVoter(true)
+                        .setState(node == 2 ? state : ReplicaState.REPLICA_STATE_USABLE))
+                .toList();
+        members.get(2).addSuspectedMembers(2);
+        GroupCondition group = new GroupCondition(
+                0, members.stream().map(MemberHealth.Builder::build).toList(), null);
+
+        assertThat(group.keepsQuorumWithout(2, group.listVoters())).isEqualTo(expected);
+    }
+}

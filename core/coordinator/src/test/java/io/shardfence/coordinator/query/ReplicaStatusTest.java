@@ -1,0 +1,61 @@
+package io.shardfence.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.FullClusters;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.ChangeNodeCommand;
+import io.shardfence.protocol.wire.Forecast;
+import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.Severity;
+import io.shardfence.protocol.wire.StatusReply;
+import org.junit.jupiter.api.Test;
+
+class ReplicaStatusTest {
+    private static final long REBUILD_DURATION_MS = 60_000;
+
+    private final CoordinatorCluster cluster = FullClusters.createCluster(6, 6, 1, 0.3);
+
+    @Test
+    void deadServerIsPendingWorkBeforeItsRepairBegins() {
+        cluster.shards.deadServers.add(FullClusters.FIRST_SERVER);
+        cluster.scheduler.runFor(4_000);
+
+        StatusReply status = cluster.getStatus();
+
+        assertThat(status.getBalanced()).isFalse();
+        assertThat(status.getPendingReplicaWorkList())
+                .anyMatch(text -> text.matches("the repair of server node-4 begins in [34] s unless it returns"));
+    }
+
+    @Test
+    void repairEndsAtItsForecastTime() {
+        cluster.shards.rebuildDurationMs = REBUILD_DURATION_MS;
+        cluster.shards.reportsRebuiltBytes = true;
+        cluster.shards.deadServers.add(FullClusters.FIRST_SERVER);
+        cluster.scheduler.runFor(REBUILD_DURATION_MS / 2);
+
+        Forecast forecast = cluster.getStatus().getReplicaForecast();
+        cluster.waitUntil(() -> cluster.countReplicas(FullClusters.FIRST_SERVER) == 0);
+
+        assertThat(forecast.getBytesPerSecond()).isPositive();
+        assertThat(forecast.getFinishTimeUs()).isCloseTo(cluster.getStatus().getTimeUs(), within(5_000_000L));
+    }
+
+    @Test
+    void removalOfAHealthyServerIsNeverAProblem() {
+        cluster.shards.rebuildDurationMs = 5_000;
+        cluster.runSuccessfully(Commands.createNodeChange(
+                "remove", ChangeNodeCommand.newBuilder().setRemove("node-4")));
+
+        for (int step = 0; step < 100; step++) {
+            assertThat(cluster.getStatus().getProblemsList())
+                    .noneMatch(problem -> problem.getSeverity() == Severity.SEVERITY_DEGRADED);
+            cluster.scheduler.runFor(100);
+        }
+
+        assertThat(cluster.getJob("remove").getState()).isEqualTo(JobState.JOB_STATE_COMMITTED);
+    }
+}
