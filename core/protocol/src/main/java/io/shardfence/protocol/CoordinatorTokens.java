@@ -16,12 +16,16 @@ import java.util.stream.Collectors;
  * even, and those of servers are odd. See journal/bugs/stalls-7.md.
  */
 public final class CoordinatorTokens {
-    /** A smaller shard forgets a grant with one wrong disk. */
-    private static final int MIN_REPLICA_COUNT = 3;
+    private static final int MIN_GRANTING_VOTER_COUNT = 3;
 
     private static final int SHARD_MASK = 0xffff;
 
     private CoordinatorTokens() {}
+
+    /** Returns whether a group of {@code voterCount} remembers its grants in spite of one old or empty disk. */
+    public static boolean canGrantTokens(int voterCount) {
+        return voterCount >= MIN_GRANTING_VOTER_COUNT;
+    }
 
     /** Prefers a shard without replicas on the coordinators' hosts, which loses no replica with a coordinator's machine. */
     public static Optional<Integer> selectGrantingShard(Topology topology) {
@@ -35,7 +39,7 @@ public final class CoordinatorTokens {
                 .collect(Collectors.toCollection(TreeSet::new));
         return topology.getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING
-                        && shard.getTargetReplicasCount() >= MIN_REPLICA_COUNT)
+                        && canGrantTokens(shard.getTargetReplicasCount()))
                 .min(Comparator.comparingLong(shard -> shard.getReplicasList().stream()
                         .filter(colocatedNodes::contains)
                         .count()))

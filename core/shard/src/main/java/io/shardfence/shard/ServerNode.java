@@ -149,6 +149,16 @@ public final class ServerNode implements Endpoint {
         sendHeartbeats();
     }
 
+    /** Ends the Raft traffic and leaves a shutdown token, if the coordinators can grant it. Otherwise the peers revoke this server. */
+    public void sealReplicas(Runnable onDurable) {
+        if (CoordinatorTokens.canGrantTokens(
+                Topologies.listCoordinators(getTopology()).size())) {
+            raftHost.sealReplicas(onDurable);
+        } else {
+            onDurable.run();
+        }
+    }
+
     public RaftHost getRaftHost() {
         return raftHost;
     }

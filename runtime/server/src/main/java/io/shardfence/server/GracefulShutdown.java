@@ -5,6 +5,7 @@ import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.NodeContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -59,7 +60,7 @@ final class GracefulShutdown {
         if (coordinator != null) {
             coordinator.sealReplica(() -> completion.complete(result));
         } else {
-            context.raftHost().sealReplicas(() -> completion.complete(result));
+            Objects.requireNonNull(context.serverNode()).sealReplicas(() -> completion.complete(result));
         }
     }
 

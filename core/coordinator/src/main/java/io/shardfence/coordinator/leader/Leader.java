@@ -33,6 +33,7 @@ import io.shardfence.coordinator.query.QueryHandler;
 import io.shardfence.coordinator.query.StatusQueries;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
+import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
@@ -259,13 +260,22 @@ public final class Leader implements StateListener {
         rollbackDetector.onDiscardedServerHeartbeat(node, heartbeat);
     }
 
+    /** A group that is too small refuses every token, because with its old disk it would grant a used one again. */
     public void redeemToken(int node, TokenRedemption request) {
-        proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {
-            Envelope reply = Envelope.newBuilder()
-                    .setTokenRedemption(request.toBuilder().setGranted(result.accepted()))
-                    .build();
-            context.env().network().send(node, Lane.CONTROL, reply);
-        });
+        if (CoordinatorTokens.canGrantTokens(context.replica().getVoters().size())) {
+            proposer.submitAction(
+                    CoordinatorAction.newBuilder().setRedeemToken(request),
+                    result -> sendTokenReply(node, request, result.accepted()));
+        } else {
+            sendTokenReply(node, request, false);
+        }
+    }
+
+    private void sendTokenReply(int node, TokenRedemption request, boolean granted) {
+        Envelope reply = Envelope.newBuilder()
+                .setTokenRedemption(request.toBuilder().setGranted(granted))
+                .build();
+        context.env().network().send(node, Lane.CONTROL, reply);
     }
 
     public void onDisconnect(int node) {

@@ -140,6 +140,10 @@ public final class SimulatedNode {
         return Objects.requireNonNull(coordinator, () -> this + " has never run a coordinator");
     }
 
+    public ServerNode getServer() {
+        return Objects.requireNonNull(server, () -> this + " has never run a server");
+    }
+
     public RaftHost getRaftHost() {
         return server != null ? server.getRaftHost() : getCoordinator().getRaftHost();
     }

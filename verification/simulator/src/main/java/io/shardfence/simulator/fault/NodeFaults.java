@@ -39,7 +39,7 @@ public final class NodeFaults {
             if (node.isCoordinator()) {
                 process.schedule(exitDelayMs / 2, () -> node.getCoordinator().sealReplica(() -> {}));
             } else {
-                process.schedule(exitDelayMs / 2, () -> node.getRaftHost().sealReplicas(() -> {}));
+                process.schedule(exitDelayMs / 2, () -> node.getServer().sealReplicas(() -> {}));
             }
             process.schedule(exitDelayMs, process::crash);
         }
