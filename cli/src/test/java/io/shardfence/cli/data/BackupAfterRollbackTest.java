@@ -277,7 +277,7 @@ class BackupAfterRollbackTest {
         assertThat(prune.get("deleted")).isEmpty();
         assertThat(prune.at("/restore_pins/0/backup").asText()).isEqualTo(restoredId);
         String creationId =
-                HexFormat.of().toHexDigits(cluster.getAdmin().getTopology().getCreationId());
+                HexFormat.of().toHexDigits(cluster.getAdmin().getTopology().getHistoryId());
         assertThat(pins.toFile().list()).singleElement().asString().contains(creationId);
         // As a prune does that began before the restore.
         Files.delete(Path.of(getRepositoryPath(), "backups", restoredId));

@@ -172,7 +172,7 @@ class MigrationTest {
 
         Files.delete(obstacle);
         assertThat(migrateNode(file, "server-2")).isEqualTo(migrateNode(referenceFile, "server-2"));
-        assertThat(directory.resolve("identity.properties")).content().contains("format_version=7\n");
+        assertThat(directory.resolve("identity.properties")).content().contains("format_version=8\n");
         assertThat(obstacle).doesNotExist();
     }
 

@@ -18,14 +18,15 @@ record AdminExchange(AdminRequest request) implements Exchange<AdminReply> {
     }
 
     @Override
-    public AdminReply decodeReply(int httpStatus, byte[] body) {
-        AdminReply reply = AdminRoutes.decodeReply(request, body);
+    public AdminReply decodeReply(HttpConnector.Response response) {
+        int httpStatus = response.status();
+        AdminReply reply = AdminRoutes.decodeReply(request, response.body());
         boolean isFailedCheck = httpStatus == 409 && (reply.hasClusterHealth() || reply.hasCanRestart());
         boolean needsOutcome = (httpStatus != 200 && !isFailedCheck) || reply.hasCommand();
         if (needsOutcome && Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_UNSPECIFIED) {
             throw new InvalidInputException("the response with HTTP status " + httpStatus + " has no outcome");
         }
-        return reply;
+        return reply.toBuilder().setHistoryId(response.historyId()).build();
     }
 
     @Override

@@ -7,7 +7,7 @@ import io.shardfence.protocol.wire.Outcome;
 interface Exchange<T> {
     HttpCall encodeCall(int timeoutMs);
 
-    T decodeReply(int httpStatus, byte[] body);
+    T decodeReply(HttpConnector.Response response);
 
     /** Returns an outcome that is retryable exactly if another attempt should follow {@code reply}. */
     Outcome getOutcome(T reply);

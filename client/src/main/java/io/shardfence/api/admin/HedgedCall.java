@@ -173,7 +173,7 @@ final class HedgedCall<T> {
             // The JDK discards the body of a 401 if the request was streamed.
             T reply = response.status() == HTTP_UNAUTHORIZED && response.body().length == 0
                     ? exchange.createFailure(Outcomes.createRejected(node.name() + " does not accept the token"))
-                    : exchange.decodeReply(response.status(), response.body());
+                    : exchange.decodeReply(response);
             if (response.status() == HTTP_UNAUTHORIZED || response.status() == HTTP_FORBIDDEN) {
                 return new Attempt<>(node, Progress.DENIED, reply, 0);
             }

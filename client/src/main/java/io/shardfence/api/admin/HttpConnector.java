@@ -5,6 +5,7 @@ import io.shardfence.config.Credentials;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.HttpCall;
+import io.shardfence.protocol.Histories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,9 +25,9 @@ final class HttpConnector {
     private final @Nullable SSLSocketFactory socketFactory;
     private final @Nullable String token;
 
-    /** {@code leaderId} is 0 if the node named no leader. */
+    /** {@code leaderId} is 0 if the node named no leader, and {@code historyId} if it named no history. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Response(int status, int leaderId, byte[] body) {}
+    record Response(int status, int leaderId, long historyId, byte[] body) {}
 
     /** No byte of the request has reached a node of this cluster. */
     static final class NotSentException extends IOException {
@@ -72,7 +73,17 @@ final class HttpConnector {
             if (status == HTTP_MISDIRECTED_REQUEST) {
                 throw new NotSentException("the port belongs to a node of another cluster");
             }
-            return new Response(status, connection.getHeaderFieldInt(HttpApi.LEADER_HEADER, 0), body);
+            return new Response(
+                    status, connection.getHeaderFieldInt(HttpApi.LEADER_HEADER, 0), readHistoryId(connection), body);
+        }
+    }
+
+    private static long readHistoryId(HttpURLConnection connection) throws IOException {
+        String text = connection.getHeaderField(HttpApi.HISTORY_HEADER);
+        try {
+            return text == null ? 0 : Histories.parseId(text);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("the header " + HttpApi.HISTORY_HEADER + " is not 16 hexadecimal digits", e);
         }
     }
 

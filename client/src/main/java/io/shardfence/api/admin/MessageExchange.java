@@ -23,9 +23,12 @@ record MessageExchange(String method, PathTemplate path, Map<String, ?> fields, 
     }
 
     @Override
-    public Message decodeReply(int httpStatus, byte[] body) {
-        Message.Builder builder = httpStatus == 200 ? replyPrototype.newBuilderForType() : ErrorReply.newBuilder();
-        return ProtoBinder.LENIENT.bindFields(Json.parseObject(body), builder).build();
+    public Message decodeReply(HttpConnector.Response response) {
+        Message.Builder builder =
+                response.status() == 200 ? replyPrototype.newBuilderForType() : ErrorReply.newBuilder();
+        return ProtoBinder.LENIENT
+                .bindFields(Json.parseObject(response.body()), builder)
+                .build();
     }
 
     @Override

@@ -94,7 +94,7 @@ public final class HistoryCheck {
             if (!reply.hasTopology()) {
                 Failures.requireOk(reply.getError());
             }
-            long id = Topologies.getCreationId(reply.getTopology());
+            long id = Topologies.getHistoryId(reply.getTopology());
             if (id != 0) {
                 return id;
             } else if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {
@@ -111,7 +111,7 @@ public final class HistoryCheck {
                 .build();
         AdminReply reply = Failures.awaitResult(sender.apply(request, replyTimeout), "read the topology");
         return reply.hasTopology()
-                ? OptionalLong.of(Topologies.getCreationId(reply.getTopology()))
+                ? OptionalLong.of(Topologies.getHistoryId(reply.getTopology()))
                 : OptionalLong.empty();
     }
 

@@ -103,6 +103,11 @@ public final class ShardfenceClient implements AutoCloseable {
         return loader;
     }
 
+    /** Returns the id of the history that has answered this client, or 0 before its first answer. It never changes afterwards. */
+    public long getHistoryId() {
+        return client.getHistoryId();
+    }
+
     public CompletableFuture<Optional<byte[]>> get(byte[] key) {
         return execute(OperationKind.OPERATION_KIND_GET, ByteString.copyFrom(key), ByteString.EMPTY)
                 .thenApply(result ->

@@ -122,7 +122,7 @@ class HistoryCheckTest {
         if (request.hasTopology() && (hasLeader || !isLinearizable)) {
             long id = isLinearizable || serverCreationId == 0 ? creationId : serverCreationId;
             return AdminReply.newBuilder()
-                    .setTopology(Topology.newBuilder().setVersion(1).setCreationId(id));
+                    .setTopology(Topology.newBuilder().setVersion(1).setHistoryId(id));
         } else if (!hasLeader) {
             return AdminReply.newBuilder().setError(Outcomes.createRetryable("no leader"));
         }

@@ -15,6 +15,7 @@ import io.shardfence.coordinator.state.ActionResult;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -144,8 +145,10 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                     host.operationRates());
             leader.start();
         } else if (initializationTerm != term) {
+            ClusterSpec.Builder spec = host.spec().toBuilder();
+            spec.getTopologyBuilder().setHistoryId(Histories.drawId(host.env().random()));
             CoordinatorAction initialize =
-                    CoordinatorAction.newBuilder().setInitialize(host.spec()).build();
+                    CoordinatorAction.newBuilder().setInitialize(spec).build();
             ClusterClock clock = new ClusterClock(host.env().scheduler(), host.rules(), replica, () -> 0);
             if (replica.propose(Proposer.encodeEntry(clock, List.of(initialize)), null)) {
                 initializationTerm = term;

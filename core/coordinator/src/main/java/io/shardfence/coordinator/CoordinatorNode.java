@@ -18,18 +18,20 @@ import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
-import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.CoordinatorIdentity;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RaftBatch;
@@ -65,7 +67,7 @@ public final class CoordinatorNode implements Endpoint {
     private static final long UNKNOWN_COORDINATOR_DELAY_MS = 5_000;
 
     private final Environment env;
-    private final Network network;
+    private final NodeHistory history;
     private final ClusterSpec spec;
     private final boolean bootstrap;
     private final ShardReports reports;
@@ -93,12 +95,13 @@ public final class CoordinatorNode implements Endpoint {
             Environment directEnv,
             LogStore logStore,
             StateStore stateStore,
+            HistoryStore historyStore,
             ClusterSpec spec,
             boolean bootstrap,
             CoordinatorRules rules,
             RaftOptions raftOptions) {
-        network = directEnv.network();
-        links = new ServerLinks(directEnv, this::getTopology);
+        history = new NodeHistory(historyStore, directEnv.network());
+        links = new ServerLinks(directEnv, this::getTopology, history);
         env = directEnv.withNetwork(links);
         this.spec = spec;
         this.bootstrap = bootstrap;
@@ -108,7 +111,7 @@ public final class CoordinatorNode implements Endpoint {
         relay = new TopologyRelay(env.network());
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
-        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology);
+        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history);
         CoordinatorMachine.Host host = new CoordinatorMachine.Host(
                 env, rules, spec, reports, liveness, prober, operationRates, router, this::setTopology);
         raftHost = new RaftHost(
@@ -167,6 +170,10 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
+    public NodeHistory getHistory() {
+        return history;
+    }
+
     public RaftHost getRaftHost() {
         return raftHost;
     }
@@ -217,6 +224,11 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     @Override
+    public void onHistoryStatus(int peer, HistoryStatus status) {
+        history.recordPeerStatus(peer, status);
+    }
+
+    @Override
     public void onDisconnect(int peer) {
         raftHost.onDisconnect(peer);
         if (peer > 0 && !links.isRelayed(peer)) {
@@ -249,6 +261,15 @@ public final class CoordinatorNode implements Endpoint {
         }
         if (acceptsRaftMessages(peer)) {
             raftHost.onMessage(peer, batch);
+            joinLeadersHistory();
+        }
+    }
+
+    /** The first entries of the log may be those of an ancestor, so an empty replica takes its history from its leader. */
+    private void joinLeadersHistory() {
+        if (machine != null) {
+            history.joinHistory(
+                    history.getPeerStatus(machine.getReplica().getLeader()).getHistory());
         }
     }
 
@@ -404,12 +425,9 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void setTopology(Topology applied) {
-        network.setCreationIds(Topologies.getCreationIds(applied, env.nodeId()));
+        joinLeadersHistory();
+        history.joinHistoryOf(applied);
         raftHost.setJoinId(applied.getJoinIdsOrDefault(env.nodeId(), 0));
-        if (topology.getVersion() == 0 || Topologies.hasFormedShard(applied) != Topologies.hasFormedShard(topology)) {
-            // After a restart the id must be known before any peer connects.
-            env.scheduler().defer(raftHost::requestFlush);
-        }
         topology = applied;
         updateNodes();
         topologyListener.accept(applied);

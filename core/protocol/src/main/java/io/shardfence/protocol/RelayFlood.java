@@ -4,11 +4,11 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Relay;
-import io.shardfence.protocol.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** One node's part in the flooding of {@link Relay} messages. See journal/decisions/partial-partitions.md. */
@@ -18,12 +18,12 @@ public final class RelayFlood {
 
     private final Environment env;
     private final Supplier<List<Integer>> coordinators;
-    private final Supplier<Topology> topology;
+    private final LongSupplier historyId;
     private final LongLinkedOpenHashSet seenIds = new LongLinkedOpenHashSet();
 
-    public RelayFlood(Environment env, Supplier<List<Integer>> coordinators, Supplier<Topology> topology) {
+    public RelayFlood(Environment env, Supplier<List<Integer>> coordinators, LongSupplier historyId) {
         this.env = env;
-        this.topology = topology;
+        this.historyId = historyId;
         this.coordinators = coordinators;
     }
 
@@ -33,7 +33,7 @@ public final class RelayFlood {
                 .setId(env.random().nextLong())
                 .setSource(env.nodeId())
                 .setDestination(destination)
-                .setCreationId(getCreationId(destination))
+                .setHistoryId(historyId.getAsLong())
                 .addAllServers(servers)
                 .setMessage(message)
                 .build();
@@ -44,7 +44,7 @@ public final class RelayFlood {
     public boolean onRelay(int peer, Relay relay) {
         if (peer <= 0
                 || relay.getSource() == env.nodeId()
-                || !Topologies.isSameCreation(relay.getCreationId(), getCreationId(relay.getSource()))
+                || !Histories.areCompatible(relay.getHistoryId(), historyId.getAsLong())
                 || !seenIds.add(relay.getId())) {
             return false;
         }
@@ -56,10 +56,6 @@ public final class RelayFlood {
         }
         forwardRelay(peer, relay);
         return relay.getDestination() == 0 && coordinators.get().contains(env.nodeId());
-    }
-
-    private long getCreationId(int peer) {
-        return Topologies.getCreationIds(topology.get(), env.nodeId()).applyAsLong(peer);
     }
 
     private void forwardRelay(int previousNode, Relay relay) {

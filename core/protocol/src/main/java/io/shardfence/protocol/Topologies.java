@@ -18,36 +18,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** The rules of a topology that several modules apply. Node id 0 means none. */
 public final class Topologies {
-    /** No leadership has this id. */
-    private static final long LEGACY_CREATION_ID = 1;
-
     private Topologies() {}
 
-    /** Returns 0 for the topology of a cluster file. All clusters that data directory 5 or earlier created share one id. */
-    public static long getCreationId(Topology topology) {
-        return topology.getVersion() > 0 && topology.getCreationId() == 0
-                ? LEGACY_CREATION_ID
-                : topology.getCreationId();
-    }
-
-    /**
-     * Returns a function from a peer to the creation id that {@code node} announces to it and requires of it. Until a shard has formed,
-     * coordinators may have been bootstrapped again beside servers that kept their rows. They must hear those, to log the rollback.
-     */
-    public static IntToLongFunction getCreationIds(Topology topology, int node) {
-        long creationId = getCreationId(topology);
-        if (hasFormedShard(topology)) {
-            return peer -> creationId;
-        }
-        List<Integer> coordinators = listCoordinators(topology);
-        return peer -> coordinators.contains(node) && !coordinators.contains(peer) ? 0 : creationId;
+    /** Returns 0 for the topology of a cluster file. Those of data directory 5 or earlier store no id. */
+    public static long getHistoryId(Topology topology) {
+        return topology.getVersion() > 0 && topology.getHistoryId() == 0
+                ? Histories.LEGACY_ID
+                : topology.getHistoryId();
     }
 
     public static boolean hasFormedShard(Topology topology) {
@@ -55,17 +38,11 @@ public final class Topologies {
                 .anyMatch(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING);
     }
 
-    /** Returns whether two creation ids can be of one cluster. 0 means that the id is unknown. */
-    public static boolean isSameCreation(long firstId, long secondId) {
-        return firstId == 0 || secondId == 0 || firstId == secondId;
-    }
-
     /** Returns whether the topology of {@code heartbeat} is later than {@code known}, and undoes none of its placement. */
     public static boolean canReplace(CoordinatorHeartbeat heartbeat, Topology known) {
         Topology offered = heartbeat.getTopology();
         return offered.getVersion() > known.getVersion()
                 && !isLostPlacement(getLegacyPlacement(known), offered)
-                && isSameCreation(getCreationId(offered), getCreationId(known))
                 && (offered.getPlacementDecision().equals(known.getPlacementDecision())
                         || Decisions.includes(heartbeat.getDecisionsList(), known.getPlacementDecision()));
     }

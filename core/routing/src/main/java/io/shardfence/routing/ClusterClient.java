@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.DataRelay;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.ListChunks;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
@@ -44,6 +45,7 @@ public final class ClusterClient implements Endpoint {
     private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
     private final SharedStatusReads statusReads;
+    private final ClientHistory history;
 
     public ClusterClient(Environment env, Topology seed) {
         this(env, seed, 0);
@@ -52,6 +54,7 @@ public final class ClusterClient implements Endpoint {
     /** With a {@code restoreToken} other than 0, shards serve the client only during that restore. */
     public ClusterClient(Environment env, Topology seed, long restoreToken) {
         this.env = env;
+        history = new ClientHistory(env);
         health = new PeerHealth(env.scheduler());
         admin = new AdminRequests(env, health);
         statusReads = new SharedStatusReads(admin);
@@ -62,6 +65,16 @@ public final class ClusterClient implements Endpoint {
         operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
         queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
         rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);
+    }
+
+    /** Returns the id of the history that has answered this client, or 0 before its first answer. A node's own client returns 0. */
+    public long getHistoryId() {
+        return history.getId();
+    }
+
+    @Override
+    public void onHistoryStatus(int peer, HistoryStatus status) {
+        history.onPeerStatus(status);
     }
 
     public Topology getTopology() {

@@ -17,6 +17,7 @@ import io.shardfence.protocol.wire.ShardReport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A server's network. While it has no direct link with the coordinator leader, it also relays what it sends there. */
@@ -36,11 +37,11 @@ final class CoordinatorLinks implements Network {
     private long leaderAcknowledgementMs;
     private int relayedHeartbeatCount;
 
-    CoordinatorLinks(Environment env, ShardDirectory directory) {
+    CoordinatorLinks(Environment env, ShardDirectory directory, LongSupplier historyId) {
         this.env = env;
         this.directory = directory;
         clusterFileNodes = directory.getTopology().getNodesList();
-        flood = new RelayFlood(env, directory::getCoordinators, directory::getTopology);
+        flood = new RelayFlood(env, directory::getCoordinators, historyId);
         leaderAcknowledgementMs = env.scheduler().getNowMs();
     }
 

@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.CoordinatorTokens;
+import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.BackupWorkers;
@@ -8,10 +9,10 @@ import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.LogStore;
-import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.SavedRows;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.AdminReply;
@@ -26,6 +27,7 @@ import io.shardfence.protocol.wire.DiskReport;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HealthProbe;
 import io.shardfence.protocol.wire.HealthProbeReply;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.RebuildStatus;
@@ -70,7 +72,7 @@ public final class ServerNode implements Endpoint {
     private static final byte[] TOPOLOGY_KEY = {'t'};
     private static final byte[] SUSPENDED_KEY = {'u'};
 
-    private final Network network;
+    private final NodeHistory history;
     private final PeerFilter peerFilter;
     private final ServerContext server;
     private final TransferControl transferControl;
@@ -94,16 +96,17 @@ public final class ServerNode implements Endpoint {
             Environment directEnv,
             LogStore logStore,
             StateStore stateStore,
+            HistoryStore historyStore,
             SavedRows savedRows,
             Topology seed,
             ShardRules rules,
             RaftOptions options) {
-        network = directEnv.network();
-        peerFilter = new PeerFilter(network, this::acceptsUnknownNode);
+        history = new NodeHistory(historyStore, directEnv.network());
+        peerFilter = new PeerFilter(directEnv.network(), this::acceptsUnknownNode);
         Environment env = directEnv.withNetwork(peerFilter);
         ShardDirectory directory = new ShardDirectory(seed);
         relayedClients = new RelayedClients(env.network());
-        coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory);
+        coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory, history::getId);
         raftHost = new RaftHost(env, logStore, stateStore, new ShardFactory(), options);
         server = new ServerContext(
                 env.withNetwork(coordinatorLinks),
@@ -139,6 +142,7 @@ public final class ServerNode implements Endpoint {
         if (stored != null) {
             server.directory().setTopology(Protos.parse(Topology.parser(), stored));
         }
+        history.joinHistoryOf(getTopology());
         savedCoordinators = Topologies.listCoordinators(getTopology());
         setSuspended(raftHost.getNodeStore().get(SUSPENDED_KEY) != null);
         publishTopology();
@@ -157,6 +161,10 @@ public final class ServerNode implements Endpoint {
         } else {
             onDurable.run();
         }
+    }
+
+    public NodeHistory getHistory() {
+        return history;
     }
 
     public RaftHost getRaftHost() {
@@ -255,6 +263,11 @@ public final class ServerNode implements Endpoint {
                 // The rest is for the router that shares this process.
             }
         }
+    }
+
+    @Override
+    public void onHistoryStatus(int peer, HistoryStatus status) {
+        history.recordPeerStatus(peer, status);
     }
 
     @Override
@@ -412,6 +425,7 @@ public final class ServerNode implements Endpoint {
             return;
         }
         Topology topology = heartbeat.getTopology();
+        history.joinHistory(heartbeat.getHistory());
         server.directory().setTopology(topology);
         raftHost.getNodeStore().put(TOPOLOGY_KEY, topology.toByteArray());
         publishTopology();
@@ -453,16 +467,16 @@ public final class ServerNode implements Endpoint {
     /** Tells the topology to a client that reaches none of the coordinators that it knows. */
     private void onAdminRequest(int peer, AdminRequest request) {
         if (request.hasTopology() && !peerFilter.isSuspended()) {
-            AdminReply.Builder reply =
-                    AdminReply.newBuilder().setRequestId(request.getRequestId()).setTopology(getTopology());
+            AdminReply.Builder reply = AdminReply.newBuilder()
+                    .setRequestId(request.getRequestId())
+                    .setHistoryId(history.getId())
+                    .setTopology(getTopology());
             server.send(peer, Lane.BULK, Envelope.newBuilder().setAdminReply(reply));
         }
     }
 
     private void publishTopology() {
         peerFilter.setTopology(getTopology());
-        network.setCreationIds(
-                Topologies.getCreationIds(getTopology(), server.env().nodeId()));
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
         raftHost.setPausedRebuilds(

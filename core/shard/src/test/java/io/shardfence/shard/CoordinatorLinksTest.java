@@ -49,7 +49,7 @@ class CoordinatorLinksTest {
         }
         ShardDirectory directory = new ShardDirectory(createTopology(clusterFileCoordinator));
         CoordinatorLinks links = new CoordinatorLinks(
-                network.connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE), directory);
+                network.connect(1, scheduler.createProcess()).createEnvironment(Tracer.NONE), directory, () -> 0);
         directory.setTopology(createTopology(storedCoordinator));
         links.setNodes(directory.getTopology().getNodesList());
         afterStart.accept(links);

@@ -9,6 +9,9 @@ public final class HttpApi {
     /** In a response: the id of the coordinator leader, so that the next request can avoid the forwarding. */
     public static final String LEADER_HEADER = "Shardfence-Leader";
 
+    /** The history id of the coordinator that has answered, as 16 hexadecimal digits. */
+    public static final String HISTORY_HEADER = "Shardfence-History";
+
     public static final int MAX_BODY_BYTES = 256 << 10;
     public static final int MAX_TIMEOUT_MS = 30_000;
 

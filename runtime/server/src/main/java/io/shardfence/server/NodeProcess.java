@@ -203,7 +203,14 @@ public final class NodeProcess {
                     runtime,
                     () -> stateStore.getDiskUsage().getMarginBytes());
             ServerNode server = new ServerNode(
-                    env, logStore, stateStore, savedRows, spec.getTopology(), ShardRules.DEFAULT, RaftOptions.DEFAULT);
+                    env,
+                    logStore,
+                    stateStore,
+                    directory,
+                    savedRows,
+                    spec.getTopology(),
+                    ShardRules.DEFAULT,
+                    RaftOptions.DEFAULT);
             server.setTopologyListener(topology -> {
                 client.setTopology(topology);
                 groupSize.onTopology(topology);
@@ -224,6 +231,7 @@ public final class NodeProcess {
                 env,
                 logStore,
                 stateStore,
+                directory,
                 bootstrap ? file.withoutLeavingNodes().toSpec() : spec,
                 bootstrap && !replacement.hasKeptStores(),
                 CoordinatorRules.DEFAULT,

@@ -10,6 +10,9 @@ import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HelloFields.Kind;
+import io.shardfence.protocol.wire.HistoryStatus;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -30,6 +33,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable ProcessArbiter arbiter;
     private @Nullable Link link;
     private @Nullable ClientInput clientInput;
+    private HistoryStatus peerStatus = HistoryStatus.getDefaultInstance();
+    /** Whether this side has sent a hello after which envelopes may follow. */
+    private boolean maySendFrames;
+
     private boolean established;
     private boolean closed;
 
@@ -67,8 +74,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return established;
     }
 
+    HistoryStatus getPeerStatus() {
+        return peerStatus;
+    }
+
+    /** Sends {@code frame} ahead of the link's queue. A hello that is yet to be sent carries the new status itself. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+    void announceStatus(ByteBuf frame) {
+        if (maySendFrames && !discardsInput && !closed) {
+            channel.writeAndFlush(frame, channel.voidPromise());
+        } else {
+            frame.release();
+        }
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
     void sendHello(Hello hello) {
+        maySendFrames = hello.version() == Hello.VERSION && hello.kind() == Kind.KIND_NORMAL;
         byte[] bytes = hello.encode();
         channel.writeAndFlush(channel.alloc().buffer().writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
     }
@@ -79,6 +101,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         closed = true;
+        network.removeConnection(this);
         handshakeTimer.cancel();
         // Closing below the TLS handler skips its wait for a peer that may be unreachable.
         channel.unsafe().close(channel.voidPromise());
@@ -147,7 +170,27 @@ final class Connection extends ChannelInboundHandlerAdapter {
             completeHandshake(Hello.decode(frame.toByteArray()));
             return;
         }
-        network.deliverMessage(link.getPeer(), EnvelopeCodec.decodeMessage(frame));
+        Envelope message = EnvelopeCodec.decodeMessage(frame);
+        if (!message.hasHistoryStatus()) {
+            network.deliverMessage(link.getPeer(), message);
+        } else if (!acceptPeerStatus(link.getPeer(), message.getHistoryStatus())) {
+            close();
+        }
+    }
+
+    /** Returns whether the connection may go on. An endpoint that reacts to {@code status} may change this side's history. */
+    private boolean acceptPeerStatus(int peer, HistoryStatus status) {
+        peerStatus = status;
+        network.reportHistoryStatus(peer, status);
+        return !closed && !network.isForeign(status);
+    }
+
+    /** A process of another history gets this side's hello and nothing else, so that it can neither take a link nor make a process exit. */
+    private void answerForeignPeer(Hello hello) {
+        if (!closed) {
+            sendHello(network.createHello(hello.lane(), hello.sourceId()));
+            discardsInput = true;
+        }
     }
 
     private void completeHandshake(Hello hello) throws IOException {
@@ -165,13 +208,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void onHelloReply(Hello reply) throws IOException {
         network.validateHello(reply, channel, dialedId);
-        if (probe != null) {
+        if (!acceptPeerStatus(dialedId, reply.historyStatus())) {
+            close();
+        } else if (probe != null) {
             probe.onResult(reply.process());
-        } else if (reply.kind() == Hello.Kind.NORMAL) {
+        } else if (reply.kind() == Kind.KIND_NORMAL) {
             establishNodeConnection(reply);
         } else {
             network.getAdmission().recordRefusal();
-            if (reply.kind() == Hello.Kind.DUPLICATE) {
+            if (reply.kind() == Kind.KIND_DUPLICATE) {
                 network.failAsDuplicate(dialedId);
             }
             throw new ProtocolException("node " + dialedId + " is still connected to another process of this node");
@@ -183,33 +228,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             network.validateHello(hello, channel, 0);
         } catch (ProtocolException e) {
-            // The other side can then log the mismatch too. Target 0 selects the layout that all versions share.
-            sendHello(hello.version() == Hello.VERSION ? reply : network.createHello(hello.lane(), 0));
+            // The other side can then log the mismatch too.
+            sendHello(reply);
             throw e;
         }
         network.admitNode(channel);
-        if (hello.kind() == Hello.Kind.PROBE) {
-            answerNode(hello, Hello.Kind.PROBE);
+        if (!acceptPeerStatus(hello.sourceId(), hello.historyStatus())) {
+            answerForeignPeer(hello);
+        } else if (hello.kind() == Kind.KIND_PROBE) {
+            answerNode(hello, Kind.KIND_PROBE);
         } else {
             pendingInput = new ArrayList<>();
             network.getArbiter(hello.sourceId()).checkProcess(hello.process(), kind -> answerNode(hello, kind));
         }
     }
 
-    private void answerNode(Hello hello, Hello.Kind kind) {
+    private void answerNode(Hello hello, Kind kind) {
         sendHello(network.createHello(hello.lane(), hello.sourceId()).withKind(kind));
-        discardsInput = kind != Hello.Kind.NORMAL;
-        if (!network.isSameCreation(hello.sourceId(), hello.creationId())) {
-            // This node has learned its id while the arbiter decided.
-            close();
-        }
+        discardsInput = kind != Kind.KIND_NORMAL;
         if (closed) {
             return;
-        } else if (kind == Hello.Kind.NORMAL) {
+        } else if (kind == Kind.KIND_NORMAL) {
             establishNodeConnection(hello);
             link = network.getInboundLink(hello);
             link.adoptConnection(this);
-        } else if (kind == Hello.Kind.DUPLICATE) {
+        } else if (kind == Kind.KIND_DUPLICATE) {
             network.reportConnectionError(
                     channel,
                     new ProtocolException("another process answers at the address of node " + hello.sourceId()));
@@ -259,6 +302,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void completeClientHandshake(Hello hello) throws IOException {
+        if (!acceptPeerStatus(0, hello.historyStatus())) {
+            answerForeignPeer(hello);
+            return;
+        }
         ClientRefusal refusal = network.admitClient(hello, channel);
         boolean refusesOperations = refusal != null && hello.lane() == Lane.DATA;
         // Answered even if it is refused, so that the client can log the mismatch too. It reads the refusals of its

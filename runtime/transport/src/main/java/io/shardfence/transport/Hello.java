@@ -2,71 +2,72 @@ package io.shardfence.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.HelloFields;
+import io.shardfence.protocol.wire.HelloFields.Kind;
+import io.shardfence.protocol.wire.HistoryStatus;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The first frame in each direction of a connection. A client's node id is 0. Only two nodes exchange {@code process}, {@code creationId} and {@code kind}. */
-record Hello(
-        int version,
-        String clusterId,
-        Lane lane,
-        int sourceId,
-        int targetId,
-        ProcessId process,
-        long creationId,
-        Kind kind) {
-    static final int VERSION = 7;
-    static final int MAX_BYTES = 256;
+/** The first frame in each direction of a connection. A client's node id is 0. */
+record Hello(int version, String clusterId, Lane lane, int sourceId, int targetId, HelloFields fields) {
+    static final int VERSION = 8;
+    static final int MAX_BYTES = 512;
 
     private static final int MAGIC = 0x53464e43; // "SFNC"
     private static final int FIXED_BYTES = 20;
     private static final List<Lane> LANES = List.of(Lane.CONTROL, Lane.DATA, Lane.BULK, Lane.TABLE);
 
-    private static final int NODE_FIELD_BYTES = 21;
-
-    /** The position is the code on the wire. */
-    private static final List<Kind> KINDS = List.of(Kind.NORMAL, Kind.PROBE, Kind.RETRY, Kind.DUPLICATE);
-
-    /** Messages follow only {@link #NORMAL}. See {@link ProcessArbiter}. */
-    enum Kind {
-        NORMAL,
-        /** Asks which process listens at an address, or answers that. */
-        PROBE,
-        /** A reply: another process is connected as the same node, and keeps that role for now. */
-        RETRY,
-        /** A reply: another process answers at the node's listed address, so the receiver must exit. */
-        DUPLICATE
-    }
+    /** The hello of an earlier version is read only as far as its refusal needs. */
+    private static final int FIRST_VERSION_WITH_FIELDS = 8;
 
     Hello(String clusterId, Lane lane, int sourceId, int targetId) {
-        this(VERSION, clusterId, lane, sourceId, targetId, ProcessId.NONE, 0, Kind.NORMAL);
+        this(VERSION, clusterId, lane, sourceId, targetId, HelloFields.getDefaultInstance());
+    }
+
+    ProcessId process() {
+        return new ProcessId(fields.getStartId(), fields.getAddressHash());
+    }
+
+    Kind kind() {
+        return fields.getKind();
+    }
+
+    HistoryStatus historyStatus() {
+        return fields.getHistoryStatus();
     }
 
     Hello withVersion(int otherVersion) {
-        return new Hello(otherVersion, clusterId, lane, sourceId, targetId, process, creationId, kind);
+        return new Hello(otherVersion, clusterId, lane, sourceId, targetId, fields);
     }
 
-    Hello withKind(Kind otherKind) {
-        return new Hello(version, clusterId, lane, sourceId, targetId, process, creationId, otherKind);
+    Hello withProcess(ProcessId process) {
+        return withFields(fields.toBuilder().setStartId(process.startId()).setAddressHash(process.addressHash()));
+    }
+
+    Hello withKind(Kind kind) {
+        return withFields(fields.toBuilder().setKind(kind));
+    }
+
+    Hello withHistoryStatus(HistoryStatus status) {
+        return withFields(fields.toBuilder().setHistoryStatus(status));
     }
 
     byte[] encode() {
         byte[] clusterIdBytes = clusterId.getBytes(US_ASCII);
-        boolean hasNodeFields = hasNodeFields(version, sourceId, targetId);
-        ByteBuffer buffer = ByteBuffer.allocate(
-                        FIXED_BYTES + (hasNodeFields ? NODE_FIELD_BYTES : 0) + clusterIdBytes.length)
+        boolean hasFields = version >= FIRST_VERSION_WITH_FIELDS;
+        ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES
+                        + (hasFields ? Short.BYTES + fields.getSerializedSize() : 0)
+                        + clusterIdBytes.length)
                 .putInt(MAGIC)
                 .putInt(version)
                 .putInt(LANES.indexOf(lane))
                 .putInt(sourceId)
                 .putInt(targetId);
-        if (hasNodeFields) {
-            buffer.putLong(process.startId())
-                    .putInt(process.addressHash())
-                    .putLong(creationId)
-                    .put((byte) KINDS.indexOf(kind));
+        if (hasFields) {
+            buffer.putShort((short) fields.getSerializedSize()).put(fields.toByteArray());
         }
         return buffer.put(clusterIdBytes).array();
     }
@@ -84,33 +85,32 @@ record Hello(
             throw new ProtocolException(
                     "its handshake is malformed: lane " + laneCode + ", source " + sourceId + ", target " + targetId);
         }
-        ProcessId process = ProcessId.NONE;
-        long creationId = 0;
-        int kindCode = 0;
-        if (hasNodeFields(version, sourceId, targetId)) {
-            if (buffer.remaining() < NODE_FIELD_BYTES) {
-                throw new ProtocolException("its handshake is malformed: " + frame.length + " bytes");
-            }
-            process = new ProcessId(buffer.getLong(), buffer.getInt());
-            creationId = buffer.getLong();
-            kindCode = Byte.toUnsignedInt(buffer.get());
-            if (kindCode >= KINDS.size()) {
-                throw new ProtocolException("its handshake is malformed: kind " + kindCode);
-            }
-        }
+        HelloFields fields =
+                version >= FIRST_VERSION_WITH_FIELDS ? decodeFields(buffer) : HelloFields.getDefaultInstance();
         String clusterId = new String(frame, buffer.position(), buffer.remaining(), US_ASCII);
         return new Hello(
-                version,
-                clusterId.replaceAll("\\P{Graph}", "?"),
-                LANES.get(laneCode),
-                sourceId,
-                targetId,
-                process,
-                creationId,
-                KINDS.get(kindCode));
+                version, clusterId.replaceAll("\\P{Graph}", "?"), LANES.get(laneCode), sourceId, targetId, fields);
     }
 
-    private static boolean hasNodeFields(int version, int sourceId, int targetId) {
-        return version == VERSION && sourceId > 0 && targetId > 0;
+    private static HelloFields decodeFields(ByteBuffer buffer) throws ProtocolException {
+        int byteCount = buffer.remaining() < Short.BYTES ? Integer.MAX_VALUE : Short.toUnsignedInt(buffer.getShort());
+        if (byteCount > buffer.remaining()) {
+            throw new ProtocolException("its handshake is malformed: " + buffer.limit() + " bytes");
+        }
+        byte[] bytes = new byte[byteCount];
+        buffer.get(bytes);
+        try {
+            HelloFields fields = HelloFields.parseFrom(bytes);
+            if (fields.getKind() == Kind.UNRECOGNIZED) {
+                throw new ProtocolException("its handshake is malformed: kind " + fields.getKindValue());
+            }
+            return fields;
+        } catch (InvalidProtocolBufferException e) {
+            throw new ProtocolException("its handshake is malformed: " + e.getMessage());
+        }
+    }
+
+    private Hello withFields(HelloFields.Builder next) {
+        return new Hello(version, clusterId, lane, sourceId, targetId, next.build());
     }
 }

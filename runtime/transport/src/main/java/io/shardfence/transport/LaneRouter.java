@@ -8,10 +8,10 @@ import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.env.TransferThread;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntToLongFunction;
 
 /** Joins a node's two event loops. It is the logic thread's network, and its access to the loop of {@link Lane#TABLE}. */
 final class LaneRouter implements Network, TransferThread {
@@ -43,9 +43,9 @@ final class LaneRouter implements Network, TransferThread {
     }
 
     @Override
-    public void setCreationIds(IntToLongFunction idsByPeer) {
-        mainNetwork.setCreationIds(idsByPeer);
-        tableNetwork.execute(() -> tableNetwork.setCreationIds(idsByPeer));
+    public void setHistoryStatus(HistoryStatus status) {
+        mainNetwork.setHistoryStatus(status);
+        tableNetwork.execute(() -> tableNetwork.setHistoryStatus(status));
     }
 
     @Override

@@ -9,12 +9,14 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.shardfence.config.ConfigException;
 import io.shardfence.config.PieceArrays;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Limits;
-import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HelloFields.Kind;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ResultCode;
 import java.io.IOException;
@@ -22,9 +24,10 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
+import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +71,8 @@ final class PeerNetwork implements Network {
     private final MemoryBudget.Account nodeAccount;
 
     private final TurnQueue clientTurns;
-    private IntToLongFunction creationIds = peer -> 0;
+    private final Set<Connection> connections = new HashSet<>();
+    private HistoryStatus historyStatus = HistoryStatus.getDefaultInstance();
     private int lastClientId;
     private long totalQueuedBytes;
 
@@ -142,13 +146,43 @@ final class PeerNetwork implements Network {
     }
 
     @Override
-    public void setCreationIds(IntToLongFunction idsByPeer) {
-        creationIds = idsByPeer;
-        arbiters.values().forEach(ProcessArbiter::closeForeignConnections);
+    public void setHistoryStatus(HistoryStatus status) {
+        boolean leavesHistory =
+                getHistoryId() != 0 && getHistoryId() != status.getHistory().getId();
+        historyStatus = status;
+        for (Connection connection : List.copyOf(connections)) {
+            if (leavesHistory || isForeign(connection.getPeerStatus())) {
+                connection.close();
+            } else if (nodeId != 0) {
+                connection.announceStatus(codec.encodeFrame(
+                        Envelope.newBuilder().setHistoryStatus(status).build()));
+            }
+        }
     }
 
-    boolean isSameCreation(int peer, long peerCreationId) {
-        return Topologies.isSameCreation(peerCreationId, creationIds.applyAsLong(peer));
+    boolean isForeign(HistoryStatus peerStatus) {
+        return !Histories.areCompatible(historyStatus, peerStatus);
+    }
+
+    /** Passes what {@code peer} has announced to the endpoints. It is 0 for a client, whose status concerns none of them. */
+    void reportHistoryStatus(int peer, HistoryStatus peerStatus) {
+        if (peer == 0) {
+            return;
+        }
+        scheduler.runLogic(() -> endpoints.forEach(endpoint -> endpoint.onHistoryStatus(peer, peerStatus)));
+        if (nodeId != 0 && isForeign(peerStatus)) {
+            warnings.logWarning("refused node " + peer + ": its history_id is "
+                    + Histories.formatId(peerStatus.getHistory().getId()) + ", but this node's is "
+                    + Histories.formatId(getHistoryId()) + "; see docs/histories.md");
+        }
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+    }
+
+    private long getHistoryId() {
+        return historyStatus.getHistory().getId();
     }
 
     /** Only after the event loop has ended, when no link will send or fail any more. */
@@ -211,7 +245,7 @@ final class PeerNetwork implements Network {
     Connection attachProbe(Channel channel, int peer, ProcessArbiter.Probe probe) {
         Connection connection = addHandlers(new Connection(this, channel, peer, null, probe));
         connection.sendHello(
-                createHello(carriesTables ? Lane.TABLE : Lane.CONTROL, peer).withKind(Hello.Kind.PROBE));
+                createHello(carriesTables ? Lane.TABLE : Lane.CONTROL, peer).withKind(Kind.KIND_PROBE));
         return connection;
     }
 
@@ -225,20 +259,13 @@ final class PeerNetwork implements Network {
             SslHandler tlsHandler = tls.createPeerHandler(channel, connection.isInbound());
             channel.pipeline().addLast(new HandshakeInputCopier(tlsHandler), tlsHandler);
         }
+        connections.add(connection);
         channel.pipeline().addLast(connection);
         return connection;
     }
 
     Hello createHello(Lane lane, int targetId) {
-        return new Hello(
-                Hello.VERSION,
-                clusterId,
-                lane,
-                nodeId,
-                targetId,
-                process,
-                creationIds.applyAsLong(targetId),
-                Hello.Kind.NORMAL);
+        return new Hello(clusterId, lane, nodeId, targetId).withProcess(process).withHistoryStatus(historyStatus);
     }
 
     ProcessArbiter getArbiter(int peer) {
@@ -266,12 +293,6 @@ final class PeerNetwork implements Network {
         }
         if (!hello.clusterId().equals(clusterId)) {
             throw new ProtocolException("it belongs to cluster " + hello.clusterId() + ", not to " + clusterId);
-        }
-        if (!isSameCreation(hello.sourceId(), hello.creationId())) {
-            throw new ProtocolException(
-                    "node " + hello.sourceId() + " belongs to another creation of cluster " + clusterId
-                            + "; if the whole cluster was created again, empty the data directory of the node that dates from before;"
-                            + " if only the coordinators were bootstrapped again, the older servers hold the only rows, so back them up");
         }
         if (dialedId != 0 && hello.sourceId() != dialedId) {
             throw new ProtocolException("it is node " + hello.sourceId() + ", not node " + dialedId);

@@ -2,6 +2,7 @@ package io.shardfence.transport;
 
 import io.netty.channel.ChannelFuture;
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.wire.HelloFields.Kind;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,6 @@ final class ProcessArbiter {
     private final List<Connection> connections = new ArrayList<>();
 
     private ProcessId acceptedProcess = ProcessId.NONE;
-    private long acceptedCreationId;
 
     ProcessArbiter(PeerNetwork network, int nodeId) {
         this.network = network;
@@ -30,9 +30,9 @@ final class ProcessArbiter {
     }
 
     /** Decides the reply to the hello of {@code process}, within the call unless another process is connected. */
-    void checkProcess(ProcessId process, Consumer<Hello.Kind> onDecision) {
+    void checkProcess(ProcessId process, Consumer<Kind> onDecision) {
         if (isUncontested(process)) {
-            onDecision.accept(Hello.Kind.NORMAL);
+            onDecision.accept(Kind.KIND_NORMAL);
         } else {
             network.getAddressBook().resolveAddress(nodeId, new Probe(process, onDecision)::connect);
         }
@@ -44,15 +44,7 @@ final class ProcessArbiter {
             acceptedProcess = hello.process();
             List.copyOf(connections).forEach(Connection::close);
         }
-        acceptedCreationId = hello.creationId();
         connections.add(connection);
-    }
-
-    /** Closes the connections that were accepted only because this node did not know its creation id. */
-    void closeForeignConnections() {
-        if (!network.isSameCreation(nodeId, acceptedCreationId)) {
-            List.copyOf(connections).forEach(Connection::close);
-        }
     }
 
     void removeConnection(Connection connection) {
@@ -66,12 +58,12 @@ final class ProcessArbiter {
     /** Asks the listed address. It begins after the hello of {@code newProcess}, so it cannot meet a predecessor of that process. */
     final class Probe {
         private final ProcessId newProcess;
-        private final Consumer<Hello.Kind> onDecision;
+        private final Consumer<Kind> onDecision;
         private final Scheduler.Cancellable timer;
         private @Nullable Connection connection;
         private boolean finished;
 
-        private Probe(ProcessId newProcess, Consumer<Hello.Kind> onDecision) {
+        private Probe(ProcessId newProcess, Consumer<Kind> onDecision) {
             this.newProcess = newProcess;
             this.onDecision = onDecision;
             timer = network.getScheduler().schedule(PROBE_TIMEOUT_MS, () -> onResult(null));
@@ -88,12 +80,12 @@ final class ProcessArbiter {
                 connection.close();
             }
             if (listedProcess != null) {
-                onDecision.accept(listedProcess.equals(newProcess) ? Hello.Kind.NORMAL : Hello.Kind.DUPLICATE);
+                onDecision.accept(listedProcess.equals(newProcess) ? Kind.KIND_NORMAL : Kind.KIND_DUPLICATE);
             } else {
                 // The same address shows a restart beside half-open connections. A moved node waits until those time
                 // out.
                 boolean isRestart = newProcess.addressHash() == acceptedProcess.addressHash();
-                onDecision.accept(isRestart || isUncontested(newProcess) ? Hello.Kind.NORMAL : Hello.Kind.RETRY);
+                onDecision.accept(isRestart || isUncontested(newProcess) ? Kind.KIND_NORMAL : Kind.KIND_RETRY);
             }
         }
 

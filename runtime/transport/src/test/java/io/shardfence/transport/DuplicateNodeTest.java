@@ -8,6 +8,7 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.HelloFields.Kind;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -103,7 +104,7 @@ class DuplicateNodeTest extends PeerFixture {
         ClusterFile file = createCluster("cluster", false);
         TestPeer receiver = startReceiverWithUnreachablePeer(file);
         try (Socket previous = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
-            assertThat(exchangeHellos(previous, file, new ProcessId(1, 7))).isEqualTo(Hello.Kind.NORMAL);
+            assertThat(exchangeHellos(previous, file, new ProcessId(1, 7))).isEqualTo(Kind.KIND_NORMAL);
 
             connectUntilAccepted(receiver, file, new ProcessId(2, 7));
 
@@ -120,7 +121,7 @@ class DuplicateNodeTest extends PeerFixture {
             for (int attempt = 0; attempt < 20; attempt++) {
                 try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
                     assertThat(exchangeHellos(socket, file, new ProcessId(2, 8)))
-                            .isEqualTo(Hello.Kind.RETRY);
+                            .isEqualTo(Kind.KIND_RETRY);
                 }
             }
         }
@@ -175,18 +176,19 @@ class DuplicateNodeTest extends PeerFixture {
 
     private static void connectUntilAccepted(TestPeer receiver, ClusterFile file, ProcessId process)
             throws IOException {
-        Hello.Kind kind;
+        Kind kind;
         do {
             try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.getPort())) {
                 kind = exchangeHellos(socket, file, process);
             }
-        } while (kind == Hello.Kind.RETRY);
-        assertThat(kind).isEqualTo(Hello.Kind.NORMAL);
+        } while (kind == Kind.KIND_RETRY);
+        assertThat(kind).isEqualTo(Kind.KIND_NORMAL);
     }
 
-    private static Hello.Kind exchangeHellos(Socket socket, ClusterFile file, ProcessId process) throws IOException {
-        byte[] hello =
-                new Hello(Hello.VERSION, file.clusterId(), Lane.CONTROL, 2, 1, process, 0, Hello.Kind.NORMAL).encode();
+    private static Kind exchangeHellos(Socket socket, ClusterFile file, ProcessId process) throws IOException {
+        byte[] hello = new Hello(file.clusterId(), Lane.CONTROL, 2, 1)
+                .withProcess(process)
+                .encode();
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
         output.writeInt(hello.length);
         output.write(hello);

@@ -40,15 +40,15 @@ class RefusalTest extends PeerFixture {
 
     @ParameterizedTest
     @EnumSource(names = {"CONTROL", "TABLE"})
-    void nodeOfAnotherCreationIsRefusedOnceBothKnowTheirIds(Lane lane) throws Exception {
+    void nodeOfAnotherHistoryIsRefusedOnceBothKnowTheirIds(Lane lane) throws Exception {
         ClusterFile file = createCluster("a", false);
         TestPeer receiver = startPeer(file, 1);
         TestPeer sender = startSender(file, 2, receiver);
-        sender.setCreationId(7);
+        sender.setHistory(7, false);
         sender.send(1, lane, REQUEST);
         takeEvent(receiver.deliveries);
 
-        receiver.setCreationId(8);
+        receiver.setHistory(8, false);
 
         assertThat(takeEvent(sender.disconnects)).isEqualTo(1);
         assertRefused(sender, receiver, REQUEST);

@@ -8,6 +8,7 @@ import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.TransferThread;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -22,6 +23,7 @@ final class TestPeer implements Endpoint, AutoCloseable {
     final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
     final BlockingQueue<Delivery> unsentMessages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnects = new LinkedBlockingQueue<>();
+    final BlockingQueue<HistoryStatus> historyStatuses = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final EventLoopRuntime runtime;
     private Channel serverChannel;
@@ -64,11 +66,18 @@ final class TestPeer implements Endpoint, AutoCloseable {
         runtime.execute(() -> runtime.getEnvironment().network().setNodes(List.of(node)));
     }
 
-    void setCreationId(long creationId) {
+    void setHistory(long historyId, boolean verified) {
+        HistoryStatus.Builder status = HistoryStatus.newBuilder().setVerified(verified);
+        status.getHistoryBuilder().setId(historyId);
         runtime.callOnEventLoop(() -> {
-            runtime.getEnvironment().network().setCreationIds(peer -> creationId);
-            return creationId;
+            runtime.getEnvironment().network().setHistoryStatus(status.build());
+            return historyId;
         });
+    }
+
+    @Override
+    public void onHistoryStatus(int peer, HistoryStatus status) {
+        historyStatuses.add(status);
     }
 
     void send(int peer, Lane lane, Envelope message) {

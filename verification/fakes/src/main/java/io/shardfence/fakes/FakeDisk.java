@@ -1,7 +1,9 @@
 package io.shardfence.fakes;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What outlives a process. To restart a node, crash its process and open a new {@link FakeLogStore} and {@link
  * FakeStateStore} on the same disk: a random prefix of the unsynced log writes survives, and so does one of the batches.
  */
-public final class FakeDisk {
+public final class FakeDisk implements HistoryStore {
     private static final int MAX_RETAINED_ENTRY_COUNT = 8;
     private static final int SYNCS_PER_FLUSH = 8;
     private static final int SLOW_READ_ODDS = 50;
@@ -41,6 +43,7 @@ public final class FakeDisk {
     private final Set<String> archiveNames = new TreeSet<>();
     private final Map<ByteString, Checkpoint> checkpoints = new LinkedHashMap<>();
     private Consumer<DiskProbe> probeListener = probe -> {};
+    private ClusterHistory history = ClusterHistory.getDefaultInstance();
     private LogImage durableLog = new LogImage();
     private @Nullable FakeProcess owner;
     private @Nullable FakeDisk keptDisk;
@@ -64,6 +67,7 @@ public final class FakeDisk {
     /** Returns a healthy disk with what a crash would leave now. Used later, it is an old disk. */
     public FakeDisk copy() {
         FakeDisk copy = createEmptyDisk();
+        copy.history = history;
         copy.durableLog = durableLog.copy();
         copy.unsyncedLogWrites.addAll(unsyncedLogWrites);
         copy.stateHistory.copyFrom(stateHistory);
@@ -81,8 +85,19 @@ public final class FakeDisk {
     /** Returns a disk with empty stores that keeps these, as a node's own replacement of its stores leaves it. */
     public FakeDisk moveStoresAside() {
         FakeDisk replacement = createEmptyDisk();
+        replacement.history = history;
         replacement.keptDisk = this;
         return replacement;
+    }
+
+    @Override
+    public ClusterHistory loadHistory() {
+        return history;
+    }
+
+    @Override
+    public void saveHistory(ClusterHistory newHistory) {
+        history = newHistory;
     }
 
     public @Nullable FakeDisk getKeptDisk() {

@@ -4,9 +4,9 @@ import io.shardfence.fakes.FakeLane.Delivery;
 import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Protos;
-import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -150,7 +150,8 @@ public final class FakeNetwork {
         if (queue.getQueuedBytes(profile.bytesPerSecond()) > MAX_QUEUED_BYTES) {
             return;
         }
-        Runnable task = () -> deliverMessage(sender, receiver, bytes);
+        HistoryStatus status = getHistoryStatus(sender);
+        Runnable task = () -> deliverMessage(sender, status, receiver, bytes);
         long latencyUs = random.nextLong(profile.minDelayUs(), profile.maxDelayUs() + 1);
         int byteCount = bytes.length;
         // A refusal of a data request is definite only because TCP never delivers one twice.
@@ -187,23 +188,40 @@ public final class FakeNetwork {
     }
 
     private void scheduleDelivery(int sender, int receiver, byte[] bytes, long delayUs) {
-        scheduler.scheduleUs(delayUs, () -> deliverMessage(sender, receiver, bytes));
+        HistoryStatus status = getHistoryStatus(sender);
+        scheduler.scheduleUs(delayUs, () -> deliverMessage(sender, status, receiver, bytes));
     }
 
-    private void deliverMessage(int sender, int receiver, byte[] bytes) {
+    private HistoryStatus getHistoryStatus(int address) {
+        FakePort port = ports.get(address);
+        return port == null ? HistoryStatus.getDefaultInstance() : port.getHistoryStatus();
+    }
+
+    /** {@code status} is that of the sender when it sent the message. */
+    private void deliverMessage(int sender, HistoryStatus status, int receiver, byte[] bytes) {
         FakePort port = ports.get(receiver);
         if (port == null || port.getProcess().isCrashed()) {
             if (isRefusing(receiver)) {
                 sendDisconnectHint(receiver, sender);
             }
-        } else if (ports.containsKey(sender)
-                && !Topologies.isSameCreation(ports.get(sender).getCreationId(receiver), port.getCreationId(sender))) {
-            sendDisconnectHint(receiver, sender);
         } else if (port.getProcess().isPaused()) {
-            port.getProcess().scheduleUs(0, () -> port.deliverMessage(sender, Protos.parse(Envelope.parser(), bytes)));
-        } else {
+            port.getProcess().scheduleUs(0, () -> deliverMessage(sender, status, receiver, bytes));
+        } else if (sender == receiver || port.acceptPeerStatus(sender, status)) {
             port.deliverMessage(sender, Protos.parse(Envelope.parser(), bytes));
+        } else {
+            refuseConnection(sender, receiver);
         }
+    }
+
+    /** The sender learns the receiver's history from the reply to its handshake, unless that direction is blocked. */
+    private void refuseConnection(int sender, int receiver) {
+        FakePort port = ports.get(sender);
+        FakeLink link = getLink(receiver, sender);
+        HistoryStatus status = getHistoryStatus(receiver);
+        if (port != null && link.blockCount == 0) {
+            port.getProcess().scheduleUs(getProfile(link).minDelayUs(), () -> port.acceptPeerStatus(receiver, status));
+        }
+        sendDisconnectHint(receiver, sender);
     }
 
     /** Returns whether a machine runs at {@code address} without a process that listens. */

@@ -1,15 +1,17 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /** One process's attachment to the {@link FakeNetwork}. */
 public final class FakePort implements Network {
@@ -20,7 +22,8 @@ public final class FakePort implements Network {
     private final FakeProcess process;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<Endpoint> transferEndpoints = new ArrayList<>();
-    private IntToLongFunction creationIds = peer -> 0;
+    private final Int2ObjectLinkedOpenHashMap<HistoryStatus> peerStatuses = new Int2ObjectLinkedOpenHashMap<>();
+    private HistoryStatus historyStatus = HistoryStatus.getDefaultInstance();
 
     FakePort(FakeNetwork network, int address, FakeProcess process) {
         this.network = network;
@@ -66,12 +69,29 @@ public final class FakePort implements Network {
     }
 
     @Override
-    public void setCreationIds(IntToLongFunction idsByPeer) {
-        creationIds = idsByPeer;
+    public void setHistoryStatus(HistoryStatus status) {
+        long previousId = historyStatus.getHistory().getId();
+        historyStatus = status;
+        if (previousId != 0 && previousId != status.getHistory().getId()) {
+            peerStatuses.keySet().forEach((int peer) -> {
+                network.sendDisconnectHint(peer, address);
+                network.sendDisconnectHint(address, peer);
+            });
+            peerStatuses.clear();
+        }
     }
 
-    long getCreationId(int peer) {
-        return creationIds.applyAsLong(peer);
+    HistoryStatus getHistoryStatus() {
+        return historyStatus;
+    }
+
+    /** Stands for a handshake or an announcement, and returns whether messages may follow. Each refusal is a new handshake. */
+    boolean acceptPeerStatus(int peer, HistoryStatus status) {
+        HistoryStatus previous = peerStatuses.put(peer, status);
+        if (peer > 0 && (!status.equals(previous) || !Histories.areCompatible(historyStatus, status))) {
+            endpoints.forEach(endpoint -> endpoint.onHistoryStatus(peer, status));
+        }
+        return Histories.areCompatible(historyStatus, status);
     }
 
     void deliverMessage(int sender, Envelope message) {

@@ -8,7 +8,6 @@ import io.shardfence.client.DataResult;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -192,41 +191,9 @@ class LostTopologyTest {
 
         SimulatedNode leader = cluster.findCoordinatorLeader().orElseThrow();
         assertThat(outdated.getRaftHost().getWaitingReplicas()).hasSize(1);
-        assertThat(outdated.getTopology().getCreationId())
-                .isNotEqualTo(leader.getTopology().getCreationId());
+        assertThat(outdated.getTopology().getHistoryId())
+                .isNotEqualTo(leader.getTopology().getHistoryId());
         assertThat(Topologies.hasFormedShard(leader.getTopology())).isTrue();
-    }
-
-    @Test
-    void reportFromBeforeTheElectionActivatesNoShardOfAnEarlierCreation() {
-        // The servers' messages arrive only until the new coordinators have a leader.
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> sender <= coordinators.size()
-                || (!message.hasShardReport() && !message.hasServerHeartbeat() && !message.hasRelay())
-                || cluster.findCoordinatorLeader().isEmpty();
-        cluster.getNetwork().addFilter(filter);
-        FakeNetwork.MessageFilter raftFilter =
-                (sender, receiver, lane, message) -> sender > coordinators.size() || !message.hasRaft();
-        cluster.getNetwork().addFilter(raftFilter);
-        createAgain(coordinators);
-        simulation.getScheduler().runFor(5_000);
-        cluster.getNetwork().removeFilter(raftFilter);
-        simulation.getScheduler().runFor(10_000);
-
-        cluster.getNetwork().removeFilter(filter);
-        simulation.getScheduler().runFor(5_000);
-
-        assertThat(readStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
-    }
-
-    @Test
-    void coordinatorsThatAreBootstrappedAgainHearTheServersAndLogTheRollback() {
-        createAgain(coordinators);
-        simulation.getScheduler().runFor(20_000);
-        restartNodes(copyDisks(coordinators));
-
-        assertThat(readStatus().getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
-        assertThat(execute(OperationKind.OPERATION_KIND_GET, "").value().toStringUtf8())
-                .isEqualTo("old");
     }
 
     private void createAgain(List<SimulatedNode> nodes) {

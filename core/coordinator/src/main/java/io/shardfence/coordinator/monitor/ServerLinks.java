@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.monitor;
 
 import io.shardfence.coordinator.state.CoordinatorProbe;
+import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.RelayFlood;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
@@ -26,20 +27,23 @@ public final class ServerLinks implements Network {
 
     private final Environment env;
     private final Supplier<Topology> topology;
+    private final NodeHistory history;
     private final RelayFlood flood;
     private final Map<Integer, RelayRoute> relayRoutes = new TreeMap<>();
     private final Map<Integer, Long> directLinkTimesMs = new TreeMap<>();
 
     private record RelayRoute(List<Integer> servers, long receivedMs) {}
 
-    public ServerLinks(Environment env, Supplier<Topology> topology) {
+    public ServerLinks(Environment env, Supplier<Topology> topology, NodeHistory history) {
+        this.history = history;
         this.env = env;
         this.topology = topology;
-        flood = new RelayFlood(env, () -> Topologies.listCoordinators(topology.get()), topology);
+        flood = new RelayFlood(env, () -> Topologies.listCoordinators(topology.get()), history::getId);
     }
 
     @Override
-    public void send(int peer, Lane lane, Envelope message) {
+    public void send(int peer, Lane lane, Envelope unstamped) {
+        Envelope message = addHistory(unstamped);
         RelayRoute route = relayRoutes.get(peer);
         if (route == null) {
             env.network().send(peer, lane, message);
@@ -100,6 +104,17 @@ public final class ServerLinks implements Network {
     /** Returns the number of servers with which this coordinator has a direct link in both directions. */
     public int getLinkedServerCount() {
         return directLinkTimesMs.size();
+    }
+
+    /** The topology of a history that has just begun may still name the parent, so an empty server cannot take its id from there. */
+    private Envelope addHistory(Envelope message) {
+        if (!message.getCoordinatorHeartbeat().hasTopology()) {
+            return message;
+        }
+        return message.toBuilder()
+                .setCoordinatorHeartbeat(
+                        message.getCoordinatorHeartbeat().toBuilder().setHistory(history.getHistory()))
+                .build();
     }
 
     private void relayMessage(int server, int shard, Envelope message) {

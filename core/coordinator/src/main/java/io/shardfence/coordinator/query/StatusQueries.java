@@ -15,6 +15,7 @@ import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.HoldLists;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Topologies;
@@ -63,7 +64,8 @@ public record StatusQueries(
                 .setTimeUs(context.getNowUs())
                 .setChunkCount(state.getTopology().getChunkCount())
                 .setShardCount(state.getTopology().getShardsCount())
-                .setClusterId(state.getClusterId());
+                .setClusterId(state.getClusterId())
+                .setHistoryId(Histories.formatId(Topologies.getHistoryId(state.getTopology())));
         if (state.restores.getRecord().getVersion() > 0) {
             status.setRestore(state.restores.getRecord());
         }

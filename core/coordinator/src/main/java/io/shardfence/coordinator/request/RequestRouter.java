@@ -7,6 +7,7 @@ import io.shardfence.coordinator.monitor.NodeLiveness;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.coordinator.state.CoordinatorProbe;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.env.Environment;
@@ -49,6 +50,7 @@ public final class RequestRouter {
     private static final int MAX_NAMED_WAITING_GROUP_COUNT = 3;
 
     private final Environment env;
+    private final NodeHistory history;
     private final NodeLiveness liveness;
     private final Supplier<LocalReplica> local;
     private final Supplier<Topology> topology;
@@ -136,7 +138,12 @@ public final class RequestRouter {
     }
 
     public RequestRouter(
-            Environment env, NodeLiveness liveness, Supplier<LocalReplica> local, Supplier<Topology> topology) {
+            Environment env,
+            NodeLiveness liveness,
+            Supplier<LocalReplica> local,
+            Supplier<Topology> topology,
+            NodeHistory history) {
+        this.history = history;
         this.env = env;
         this.liveness = liveness;
         this.local = local;
@@ -318,6 +325,7 @@ public final class RequestRouter {
 
     private void sendReply(Origin origin, Lane lane, AdminReply.Builder reply) {
         reply.setRequestId(origin.requestId())
+                .setHistoryId(history.getId())
                 .setLeaderNode(local.get().getReplica().getLeader());
         Envelope message = Envelope.newBuilder().setAdminReply(reply).build();
         env.network()

@@ -202,7 +202,8 @@ public final class Membership {
     void setLeadershipId(long leadershipId, Topology previous) {
         Topology.Builder next = topology.toBuilder().setLeadershipId(leadershipId);
         if (topology.getVersion() == 1) {
-            next.setCreationId(leadershipId);
+            // Data directories 6 and 7 logged no id, and took that of the first leadership.
+            next.setHistoryId(topology.getHistoryId() == 0 ? leadershipId : topology.getHistoryId());
         } else if (leadershipId != 0 && previous.getLeadershipId() == 0) {
             next.setLegacyPlacement(Topologies.getLegacyPlacement(previous));
         }

@@ -1,9 +1,9 @@
 package io.shardfence.protocol.env;
 
 import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /**
  * Unreliable messages: any may be lost, duplicated, delayed or reordered. A peer is a node id if positive, and a
@@ -24,6 +24,9 @@ public interface Network {
     /** Replaces the addresses of the nodes. */
     void setNodes(List<NodeInfo> nodes);
 
-    /** From now on exchanges no message with a peer that has another id for this node. 0 matches every id. See journal/bugs/history-8.md. */
-    default void setCreationIds(IntToLongFunction idsByPeer) {}
+    /**
+     * Announces {@code status} to all peers. From now on, a peer of another history exchanges only its handshake with this process.
+     * If a history id other than 0 is replaced, every connection closes. Wrappers of a network need not forward this call.
+     */
+    default void setHistoryStatus(HistoryStatus status) {}
 }

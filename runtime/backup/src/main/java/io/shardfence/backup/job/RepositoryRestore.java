@@ -63,7 +63,7 @@ public final class RepositoryRestore implements RestoreSource {
         reader = new BackupReader(repository, manifest);
         pin = new RestorePin(
                 manifest.getBackupId(),
-                admin.getCurrentTopology().getCreationId(),
+                admin.getCurrentTopology().getHistoryId(),
                 admin.getBriefStatus().getClusterId());
         warnings = notices;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
 import io.shardfence.httpapi.HttpApi;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
@@ -115,7 +116,10 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         Message body = addWaitingGroups(AdminRoutes.encodeReply(reply));
         String leaderId = String.valueOf(reply.getLeaderNode());
         return CompletableFuture.supplyAsync(
-                () -> Response.createJson(status, body).withHeader(HttpApi.LEADER_HEADER, leaderId), encoder);
+                () -> Response.createJson(status, body)
+                        .withHeader(HttpApi.LEADER_HEADER, leaderId)
+                        .withHeader(HttpApi.HISTORY_HEADER, Histories.formatId(reply.getHistoryId())),
+                encoder);
     }
 
     /** A coordinator group that waits for recovery cannot answer, so the node adds what it knows by itself. */

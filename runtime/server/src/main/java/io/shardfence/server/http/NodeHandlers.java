@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.RecoveryAdvice;
+import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.HealthReply;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -66,7 +68,15 @@ record NodeHandlers(NodeContext context, AuditOutbox outbox) {
                 .setReplicaCount(context.raftHost().getGroups().size())
                 .setLeaderCount(context.raftHost().getLeaderCount())
                 .setElectionCount(context.raftHost().getElectionCount())
-                .addAllWaitingGroups(getWaitingGroups());
+                .addAllWaitingGroups(getWaitingGroups())
+                .setVerified(context.getHistory().isVerified());
+        ClusterHistory history = context.getHistory().getHistory();
+        if (history.getId() != 0) {
+            reply.setHistoryId(Histories.formatId(history.getId()));
+        }
+        if (history.getParentId() != 0) {
+            reply.setParentHistoryId(Histories.formatId(history.getParentId()));
+        }
         return completedFuture(Response.createJson(200, reply.build()));
     }
 

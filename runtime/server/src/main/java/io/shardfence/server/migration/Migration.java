@@ -38,7 +38,7 @@ public final class Migration {
         if (directory.getFormat().isBefore(DirectoryFormat.VERSION_3)) {
             migrateToFormat3(directory);
         }
-        // The current format reads the rows, log entries and table files of formats 3 to 5 as they are.
+        // The current format reads the rows, log entries and table files of formats 3 to 7 as they are.
         directory.setFormat(DirectoryFormat.CURRENT);
         LOG.info("migrated the data directory in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
     }

@@ -5,11 +5,13 @@ import io.netty.handler.ssl.SslContext;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.coordinator.CoordinatorNode;
+import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.shard.ServerNode;
 import io.shardfence.transport.EventLoopRuntime;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +35,13 @@ public record NodeContext(
         @Nullable CoordinatorNode coordinatorNode,
         Supplier<Topology> topology,
         @Nullable ListenerSecurity security) {
+
+    /** It is confined to the event loop. */
+    public NodeHistory getHistory() {
+        return serverNode != null
+                ? serverNode.getHistory()
+                : Objects.requireNonNull(coordinatorNode).getHistory();
+    }
 
     /** Listens on {@code port} of the node's address, with TLS if the cluster has credentials. It blocks. */
     public Channel bind(

@@ -4,6 +4,9 @@ import io.shardfence.config.ClusterFile;
 import io.shardfence.config.DurableFiles;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.config.StorageMemory;
+import io.shardfence.protocol.Histories;
+import io.shardfence.protocol.env.HistoryStore;
+import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.rocks.RocksStateStore;
 import io.shardfence.storage.rocks.StartupLinks;
@@ -29,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's locked directory. Its identity file keeps another node, cluster or format from using the data. */
-public final class DataDirectory implements AutoCloseable {
+public final class DataDirectory implements HistoryStore, AutoCloseable {
     static final String IDENTITY_FILE = "identity.properties";
 
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
@@ -42,6 +45,7 @@ public final class DataDirectory implements AutoCloseable {
     private final ClusterFile file;
     private final NodeEntry node;
     private DirectoryFormat format = DirectoryFormat.CURRENT;
+    private ClusterHistory history = ClusterHistory.getDefaultInstance();
     private boolean hasReplacedStores;
 
     private DataDirectory(Path path, FileChannel lockChannel, ClusterFile file, NodeEntry node) {
@@ -86,8 +90,19 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Records {@code newFormat} durably, after which releases that do not know it refuse the directory. */
     public void setFormat(DirectoryFormat newFormat) {
-        writeIdentity(newFormat.getVersion());
+        writeIdentity(newFormat, history);
         format = newFormat;
+    }
+
+    @Override
+    public ClusterHistory loadHistory() {
+        return history;
+    }
+
+    @Override
+    public void saveHistory(ClusterHistory newHistory) {
+        writeIdentity(format, newHistory);
+        history = newHistory;
     }
 
     public Path getPath() {
@@ -196,6 +211,23 @@ public final class DataDirectory implements AutoCloseable {
         checkProperty(path, identity, "cluster_id", file.clusterId());
         checkProperty(path, identity, "node_name", node.name());
         checkProperty(path, identity, "node_id", Integer.toString(node.id()));
+        history = ClusterHistory.newBuilder()
+                .setId(readId(identity, "history_id"))
+                .setParentId(readId(identity, "parent_history_id"))
+                .setWindowId(readId(identity, "window_id"))
+                .build();
+    }
+
+    /** Formats up to 7 have no such key. Their node takes its history id from its stored topology. */
+    private long readId(Properties identity, String key) {
+        String text = identity.getProperty(key, "0");
+        try {
+            return Histories.parseId(text);
+        } catch (IllegalArgumentException e) {
+            throw new StorageException(
+                    path.resolve(IDENTITY_FILE) + " has " + key + " " + text + ", which is not 16 hexadecimal digits",
+                    e);
+        }
     }
 
     private void createIdentity() throws IOException {
@@ -206,11 +238,14 @@ public final class DataDirectory implements AutoCloseable {
         setFormat(DirectoryFormat.CURRENT);
     }
 
-    private void writeIdentity(String formatVersion) {
+    private void writeIdentity(DirectoryFormat newFormat, ClusterHistory newHistory) {
         DurableFiles.replaceFile(
                 path.resolve(IDENTITY_FILE),
-                "format_version=" + formatVersion + "\ncluster_id=" + file.clusterId() + "\nnode_name=" + node.name()
-                        + "\nnode_id=" + node.id() + "\n");
+                "format_version=" + newFormat.getVersion() + "\ncluster_id=" + file.clusterId() + "\nnode_name="
+                        + node.name() + "\nnode_id=" + node.id() + "\nhistory_id="
+                        + Histories.formatId(newHistory.getId()) + "\nparent_history_id="
+                        + Histories.formatId(newHistory.getParentId()) + "\nwindow_id="
+                        + Histories.formatId(newHistory.getWindowId()) + "\n");
     }
 
     /** The log and the tables hold the rows unencrypted. */

@@ -13,9 +13,10 @@ public enum DirectoryFormat {
     VERSION_4("4"),
     VERSION_5("5"),
     VERSION_6("6"),
-    VERSION_7("7");
+    VERSION_7("7"),
+    VERSION_8("8");
 
-    public static final DirectoryFormat CURRENT = VERSION_7;
+    public static final DirectoryFormat CURRENT = VERSION_8;
 
     private final String version;
 

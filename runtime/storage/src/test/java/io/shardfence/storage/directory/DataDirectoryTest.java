@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.ClusterFileBuilder;
 import io.shardfence.config.NodeEntry;
+import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.storage.TaskQueue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,16 +82,33 @@ class DataDirectoryTest {
     }
 
     @Test
+    void theHistoryOutlivesARestartAndAChangeOfFormat() {
+        ClusterHistory history = ClusterHistory.newBuilder()
+                .setId(-2)
+                .setParentId(1)
+                .setWindowId(7)
+                .build();
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            assertThat(data.loadHistory().getId()).isZero();
+            data.saveHistory(history);
+            data.setFormat(DirectoryFormat.CURRENT);
+        }
+        try (DataDirectory data = DataDirectory.open(file, node)) {
+            assertThat(data.loadHistory()).isEqualTo(history);
+        }
+    }
+
+    @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=7", "format_version=8"));
-        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 8");
+        Files.writeString(identityPath, Files.readString(identityPath).replace("format_version=8", "format_version=9"));
+        assertThatThrownBy(() -> DataDirectory.open(file, node)).hasMessageContaining("has format_version 9");
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
     void anOlderFormatNeedsMigrationUntilItIsFinished(int version) throws IOException {
         String identity = Files.readString(identityPath);
-        Files.writeString(identityPath, identity.replace("format_version=7", "format_version=" + version));
+        Files.writeString(identityPath, identity.replace("format_version=8", "format_version=" + version));
         try (DataDirectory data = DataDirectory.open(file, node)) {
             assertThat(data.needsMigration()).isTrue();
             data.setFormat(DirectoryFormat.MIGRATING_TO_3);

@@ -11,6 +11,7 @@ import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Environment;
@@ -148,6 +149,10 @@ public final class SimulatedNode {
         return server != null ? server.getRaftHost() : getCoordinator().getRaftHost();
     }
 
+    public NodeHistory getHistory() {
+        return server != null ? server.getHistory() : getCoordinator().getHistory();
+    }
+
     public Topology getTopology() {
         return server != null ? server.getTopology() : getCoordinator().getTopology();
     }
@@ -232,7 +237,7 @@ public final class SimulatedNode {
             boolean bootstrap =
                     (forcesBootstrap || cluster.getTopology().getVersion() == 0) && !damagedStores.hasKeptStores();
             coordinator = new CoordinatorNode(
-                    env, logStore, stateStore, spec, bootstrap, rules.createCoordinatorRules(), options);
+                    env, logStore, stateStore, disk, spec, bootstrap, rules.createCoordinatorRules(), options);
             port.addEndpoint(coordinator);
             coordinator.enableStoreReplacement(damagedStores);
             coordinator.start();
@@ -241,6 +246,7 @@ public final class SimulatedNode {
                     env,
                     logStore,
                     stateStore,
+                    disk,
                     new FakeSavedRows(disk, process),
                     spec.getTopology(),
                     rules.createShardRules(cluster.getShape()),
