@@ -79,6 +79,7 @@ enum Bounds {
     STALE_TOPOLOGIES(MEMBERSHIP, "nodeCount = 4"),
     HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
     CANCELLED_REPLICA_MOVE(Specification.PAUSE, "cancelsMove = true"),
+    WATCHED_KEY(Specification.WATCH, "maxOtherWrites = 3; maxFailovers = 2"),
     TWO_COORDINATORS(Specification.GROWTH, "hasPeer = true"),
     FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),

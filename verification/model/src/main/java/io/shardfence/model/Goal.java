@@ -32,6 +32,8 @@ enum Goal {
     REPLICA_IS_REPLACED(Bounds.STALE_TOPOLOGIES, "ReplicaIsReplaced"),
     PAUSED_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PausedMoveIsAcknowledged"),
     PARTIAL_MOVE_IS_ACKNOWLEDGED(Bounds.HELD_REPLICA_MOVE, "PartialMoveIsAcknowledged"),
+    RETRIED_TRANSACTION_SUCCEEDS(Bounds.WATCHED_KEY, "RetriedTransactionSucceeds"),
+    TRANSACTION_IS_REFUSED(Bounds.WATCHED_KEY, "TransactionIsRefused"),
     SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
     NEW_SHARD_FORMS(Bounds.RECREATED_CLUSTER, "NewShardForms"),
     KEPT_SERVER_LOGS_ROLLBACK(Bounds.KEPT_SERVERS, "KeptServerLogsRollback"),

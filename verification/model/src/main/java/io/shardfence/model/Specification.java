@@ -14,6 +14,7 @@ enum Specification {
     TABLES("tables.pml", "FILES 2"),
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     PAUSE("pause.pml", "VOTERS 5"),
+    WATCH("watch.pml", "ATTEMPTS 3"),
     GROWTH("growth.pml", "SERVERS 4"),
     CREATION("creation.pml", "NODES 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),

@@ -17,6 +17,7 @@ final class Workspace implements AutoCloseable {
             "explore.pml",
             "membership.pml",
             "pause.pml",
+            "watch.pml",
             "growth.pml",
             "creation.pml",
             "rebuild.pml",
