@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from regressions.catalog import CHECKOUT, find_mismatches, list_case_ids
+from regressions.catalog import CHECKOUT, find_mismatches, list_case_ids, list_guarantee_ids
 from regressions.verdicts import Verdict
 
 CASE_TIMEOUT_S = 600
@@ -31,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="cases at once")
     parser.add_argument("--check-only", action="store_true", help="only compare the README with the tests")
     arguments = parser.parse_args()
-    if unknown_ids := sorted(set(arguments.bug_ids) - set(list_case_ids())):
+    if unknown_ids := sorted(set(arguments.bug_ids) - {*list_case_ids(), *list_guarantee_ids()}):
         parser.error(f"there is no case for {', '.join(unknown_ids)}")
     return arguments
 
@@ -66,7 +66,7 @@ def run_case(launcher: Path, bug_id: str) -> Verdict:
         )
         verdict = next((each for each in Verdict if each.value == process.returncode), Verdict.SETUP_FAILED)
         report = f"{bug_id}: {verdict.name} after {time.monotonic() - start_time_s:.0f} s: {process.stdout.strip()}\n"
-        if verdict is Verdict.SETUP_FAILED:
+        if verdict in (Verdict.SETUP_FAILED, Verdict.FAILED):
             report += process.stderr + format_node_logs(directory)
         print(report, end="", flush=True)
         return verdict
@@ -81,7 +81,7 @@ def main() -> int:
         return 1
     if arguments.check_only:
         return 0
-    bug_ids = arguments.bug_ids or list_case_ids()
+    bug_ids = arguments.bug_ids or [*list_case_ids(), *list_guarantee_ids()]
     if (error := find_namespace_error()) is not None:
         print(f"{Verdict.NOT_RUN.name}: {', '.join(bug_ids)}: the cases need root, unshare and ip: {error}")
         return 0
@@ -91,7 +91,7 @@ def main() -> int:
     with ThreadPoolExecutor(arguments.jobs) as executor:
         counts = Counter(executor.map(partial(run_case, launcher), bug_ids))
     print("Known issues:", ", ".join(f"{counts[verdict]} {verdict.name}" for verdict in Verdict))
-    return int(counts[Verdict.SETUP_FAILED] > 0)
+    return int(counts[Verdict.SETUP_FAILED] + counts[Verdict.FAILED] > 0)
 
 
 if __name__ == "__main__":

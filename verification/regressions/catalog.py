@@ -10,6 +10,10 @@ def list_case_ids() -> list[str]:
     return sorted(path.stem.replace("_", "-") for path in (Path(__file__).parent / "cases").glob("[a-z]*.py"))
 
 
+def list_guarantee_ids() -> list[str]:
+    return sorted(path.stem.replace("_", "-") for path in (Path(__file__).parent / "guarantees").glob("[a-z]*.py"))
+
+
 def find_java_ids() -> set[str]:
     paths = [*CHECKOUT.glob("*/src/test/java/**/*.java"), *CHECKOUT.glob("*/*/src/test/java/**/*.java")]
     pattern = re.compile(r'KnownBugs\.expectFailure\(\s*"([^"]+)"')

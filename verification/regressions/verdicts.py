@@ -13,6 +13,8 @@ class Verdict(Enum):
 
     FAILED_AS_EXPECTED = 10
     PASSED_UNEXPECTEDLY = 0
+    PASSED = 12
+    FAILED = 13
     NOT_RUN = 11
     SETUP_FAILED = 1
 

@@ -5,6 +5,7 @@ import os
 import sys
 from pathlib import Path
 
+from regressions.catalog import list_guarantee_ids
 from regressions.cluster import Cluster
 from regressions.verdicts import BrokenPromiseError, UnsupportedMachineError, Verdict
 
@@ -12,13 +13,17 @@ from regressions.verdicts import BrokenPromiseError, UnsupportedMachineError, Ve
 def run_case(bug_id: str, launcher: str, directory: str) -> tuple[Verdict, str]:
     # The optimizing compiler would take most of the CPU time of nodes that run this briefly.
     os.environ["SHARDFENCE_NODE_OPTS"] = "-XX:TieredStopAtLevel=1"
-    module = importlib.import_module(f"regressions.cases.{bug_id.replace('-', '_')}")
+    must_pass = bug_id in list_guarantee_ids()
+    package = "guarantees" if must_pass else "cases"
+    module = importlib.import_module(f"regressions.{package}.{bug_id.replace('-', '_')}")
     try:
         module.run_case(Cluster(Path(launcher), Path(directory)))
     except BrokenPromiseError as error:
-        return Verdict.FAILED_AS_EXPECTED, str(error)
+        return Verdict.FAILED if must_pass else Verdict.FAILED_AS_EXPECTED, str(error)
     except UnsupportedMachineError as error:
         return Verdict.NOT_RUN, str(error)
+    if must_pass:
+        return Verdict.PASSED, "the guarantee held"
     return Verdict.PASSED_UNEXPECTEDLY, "the bug did not show; if it is fixed, delete its case and its row in README.md"
 
 

@@ -46,7 +46,7 @@ class RespHalfCloseTest {
         for (int index = 0; index < 10; index++) {
             try (Socket socket = new Socket(
                     cluster.getFirstServer().host(), cluster.getFirstServer().respPort())) {
-                socket.getOutputStream().write("AUTH password\nEXISTS key\n".getBytes(US_ASCII));
+                socket.getOutputStream().write("SELECT 0\nEXISTS key\n".getBytes(US_ASCII));
                 assertThat(socket.getInputStream().readNBytes(9))
                         .asString(US_ASCII)
                         .isEqualTo("+OK\r\n:0\r\n");

@@ -285,6 +285,7 @@ public final class NodeProcess {
                         security == null ? null : security.respPassword()));
         Channel serverChannel =
                 context.bind(context.node().respPort(), ListenerSecurity::respSslContext, server::acceptConnection);
+        RespServer.configureListener(serverChannel);
         return onDrained -> {
             serverChannel.close();
             server.drainConnections(onDrained);

@@ -245,13 +245,26 @@ public enum Race implements KnownRace {
             Bounds.CANCELLED_REPLICA_MOVE,
             "CancellationUndoesNoPromotion",
             "A replica move is cancelled before its shard has logged a pause."),
-    WATCH_OMITS_UNAPPLIED_WRITES(Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "WATCH returns a time above writes that no GET can see yet."),
-    WATCH_COMPARES_ARRIVAL_TIMES(Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "A write that waited for its confirmation counts as of its arrival."),
-    WATCH_EXEMPTS_OWN_ROUTER(Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "The earlier writes of the same router do not fail a watch."),
-    WATCH_SURVIVES_FAILOVER(Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "A new leader or owner accepts an older watch."),
-    REPLAY_RUNS_WITHOUT_WATCH(Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "EXEC runs on a connection that has no watch."),
-    UNLOGGED_WATCH_FAILURE(Bounds.WATCHED_KEY, "NullReplyMeansNoEffect", "The leader answers a failed watch without its log."),
-    DUPLICATE_REREADS_ROW(Bounds.WATCHED_KEY, "PreviousValueIsExact", "A retry of an applied SET GET returns the present value."),
+    WATCH_OMITS_UNAPPLIED_WRITES(
+            Bounds.WATCHED_KEY,
+            "TransactionFollowsItsRead",
+            "WATCH returns a time above writes that no GET can see yet."),
+    WATCH_COMPARES_ARRIVAL_TIMES(
+            Bounds.WATCHED_KEY,
+            "TransactionFollowsItsRead",
+            "A write that waited for its confirmation counts as of its arrival."),
+    WATCH_EXEMPTS_OWN_ROUTER(
+            Bounds.WATCHED_KEY,
+            "TransactionFollowsItsRead",
+            "The earlier writes of the same router do not fail a watch."),
+    WATCH_SURVIVES_FAILOVER(
+            Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "A new leader or owner accepts an older watch."),
+    REPLAY_RUNS_WITHOUT_WATCH(
+            Bounds.WATCHED_KEY, "TransactionFollowsItsRead", "EXEC runs on a connection that has no watch."),
+    UNLOGGED_WATCH_FAILURE(
+            Bounds.WATCHED_KEY, "NullReplyMeansNoEffect", "The leader answers a failed watch without its log."),
+    DUPLICATE_REREADS_ROW(
+            Bounds.WATCHED_KEY, "PreviousValueIsExact", "A retry of an applied SET GET returns the present value."),
     UNANNOUNCED_CHANGE(
             Bounds.TWO_COORDINATORS,
             "GrownGroupHasNoSoleVoter",

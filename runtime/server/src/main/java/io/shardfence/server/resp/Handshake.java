@@ -87,12 +87,16 @@ final class Handshake {
 
     /** Checks the password at {@code passwordIndex}, and the user name at {@code firstIndex} if that is another. */
     private Reply checkPassword(Request.Command command, int firstIndex, int passwordIndex) {
-        if (password == null) {
-            // Clients that are configured with a password must also work against a local cluster.
-            return Reply.OK;
+        boolean hasUserName = firstIndex != passwordIndex;
+        if (password == null && !hasUserName) {
+            return Reply.createError("ERR AUTH <password> called without any password configured for the default user."
+                    + " Are you sure your configuration is correct?");
+        } else if (password == null) {
+            // Redis accepts any password here, which would hide from a client that the cluster is open to everyone.
+            return Reply.createError(
+                    "ERR AUTH called without any password configured: this cluster has no credentials");
         }
-        boolean isDefaultUser =
-                firstIndex == passwordIndex || command.getText(firstIndex).equals("default");
+        boolean isDefaultUser = !hasUserName || command.getText(firstIndex).equals("default");
         byte[] offered = command.arguments().get(passwordIndex).toByteArray();
         if (!MessageDigest.isEqual(offered, password.getBytes(StandardCharsets.UTF_8)) || !isDefaultUser) {
             return Reply.createError("WRONGPASS invalid username-password pair");

@@ -29,6 +29,7 @@ final class ReplyQueue {
     private final Channel channel;
     private final ConnectionMemory memory;
     private final Runnable onProgress;
+    private final Runnable onOutput;
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
     /** The parts of the replies that are next in order. */
     private final ArrayDeque<Reply.Part> parts = new ArrayDeque<>();
@@ -59,7 +60,8 @@ final class ReplyQueue {
         }
     }
 
-    ReplyQueue(Channel channel, ConnectionMemory memory, Runnable onProgress) {
+    ReplyQueue(Channel channel, ConnectionMemory memory, Runnable onProgress, Runnable onOutput) {
+        this.onOutput = onOutput;
         this.channel = channel;
         this.memory = memory;
         this.onProgress = onProgress;
@@ -156,6 +158,7 @@ final class ReplyQueue {
         output.writerIndex(byteCount);
         writingBytes += byteCount;
         writeCount++;
+        onOutput.run();
         memory.hasUnsentOutput = true;
         var unused = channel.writeAndFlush(output).addListener(write -> {
             writingBytes -= byteCount;

@@ -107,7 +107,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.parser = new RequestParser(memory);
         this.outageClock = new OutageClock(router.monitor());
         this.window = new OperationWindow(router.keyspace(), caller, outageClock, memory, turnTrigger);
-        this.replies = new ReplyQueue(channel, memory, turnTrigger);
+        LinkTimeout linkTimeout = new LinkTimeout(channel, router.tcpStateReader(), this::resetUnreachableConnection);
+        this.replies = new ReplyQueue(channel, memory, turnTrigger, linkTimeout::onOutput);
         this.history = new InputHistory(router.monitor());
         this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());
         this.closeDetector = new CloseDetector(channel, router, replies, caller, this::prepareAbandonment, turnTrigger);
@@ -127,8 +128,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2 << 10, MAX_READ_BYTES)
                         .maxMessagesPerRead(MAX_READS_PER_POLL));
         channel.pipeline().addFirst(closeDetector);
-        // There is no idle timeout, so a client whose host has failed would count toward the connection limit for ever.
-        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        // The connection may have arrived before the listener had these options.
+        LinkTimeout.enableKeepalive(channel);
         if (!handshake.isAuthenticated()) {
             var timer =
                     context.executor().schedule(this::closeIfUnauthenticated, AUTH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -266,6 +267,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void resetConnection() {
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         channel.unsafe().close(channel.voidPromise());
+    }
+
+    private void resetUnreachableConnection() {
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        abortConnection();
     }
 
     private void resumeReading() {

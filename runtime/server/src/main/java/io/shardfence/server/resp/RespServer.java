@@ -80,6 +80,11 @@ public final class RespServer {
         this(executor, budget, sockets, Keyspace.create(client), TcpState::readState, password);
     }
 
+    /** Sets the TCP options that the connections of {@code listener} need before they are accepted. */
+    public static void configureListener(Channel listener) {
+        LinkTimeout.enableKeepalive(listener);
+    }
+
     /** Serves {@code channel}, which must run on the client's event loop. */
     public void acceptConnection(Channel channel) {
         Consumer<Caller> abandonment = prepareBacklogAbandonment();

@@ -2,27 +2,47 @@ package io.shardfence.server.resp;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
-/** What the kernel knows of a connection. The ages are the times since it last sent data and received an acknowledgment. */
+/**
+ * What the kernel knows of a connection. The ages are the times since it last sent data and received an acknowledgment.
+ *
+ * @param hasUnacknowledgedOutput the kernel has sent output that the client has not acknowledged
+ * @param hasUnsentOutput the kernel holds output that it has not sent, as when the client's receive window is closed
+ */
 record TcpState(
         boolean isEstablished,
         long roundTripUs,
         boolean hasUnacknowledgedOutput,
+        boolean hasUnsentOutput,
         long outputAgeMs,
         long acknowledgmentAgeMs) {
     private static final int TCP_ESTABLISHED = 1;
 
+    // The offsets in Linux's struct tcp_info. Netty's EpollTcpInfo lacks tcpi_notsent_bytes.
+    private static final int STATE_OFFSET = 0;
+    private static final int UNACKED_OFFSET = 24;
+    private static final int LAST_DATA_SENT_OFFSET = 44;
+    private static final int LAST_ACK_RECV_OFFSET = 56;
+    private static final int RTT_OFFSET = 68;
+    private static final int NOTSENT_BYTES_OFFSET = 144;
+
+    private static final RawUnixChannelOption TCP_INFO =
+            new RawUnixChannelOption("TCP_INFO", 6, 11, NOTSENT_BYTES_OFFSET + Integer.BYTES);
+
     static TcpState readState(Channel channel) {
         if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-            EpollTcpInfo info = socket.tcpInfo();
+            ByteBuffer info = socket.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
             return new TcpState(
-                    info.state() == TCP_ESTABLISHED,
-                    info.rtt(),
-                    info.unacked() > 0,
-                    info.lastDataSent(),
-                    info.lastAckRecv());
+                    info.get(STATE_OFFSET) == TCP_ESTABLISHED,
+                    Integer.toUnsignedLong(info.getInt(RTT_OFFSET)),
+                    info.getInt(UNACKED_OFFSET) != 0,
+                    info.getInt(NOTSENT_BYTES_OFFSET) != 0,
+                    Integer.toUnsignedLong(info.getInt(LAST_DATA_SENT_OFFSET)),
+                    Integer.toUnsignedLong(info.getInt(LAST_ACK_RECV_OFFSET)));
         }
-        return new TcpState(channel.isActive(), 0, false, Long.MAX_VALUE, Long.MAX_VALUE);
+        return new TcpState(channel.isActive(), 0, false, false, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }

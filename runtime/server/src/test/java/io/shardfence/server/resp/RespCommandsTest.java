@@ -114,6 +114,13 @@ class RespCommandsTest {
         assertThat(connection.runCommand("DEL", "a", "down")).startsWith("-UNKNOWN");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"AUTH secret", "AUTH default secret", "HELLO 3 AUTH default secret"})
+    void clusterWithoutCredentialsRefusesAPassword(String line) {
+        assertThat(connection.exchangeBytes(line + "\nGET a\n"))
+                .matches("-ERR AUTH .*without any password configured.*\r\n\\$-1\r\n");
+    }
+
     @Test
     void nothingButAuthenticationRunsBeforeIt() {
         TestConnection guarded = new TestConnection(1, "secret");

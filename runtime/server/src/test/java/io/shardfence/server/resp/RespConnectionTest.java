@@ -10,9 +10,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.shardfence.protocol.Limits;
 import io.shardfence.transport.MemoryBudget;
 import java.util.concurrent.TimeUnit;
@@ -335,14 +335,17 @@ class RespConnectionTest {
 
     @Test
     void socketProbesAnIdleClient() throws Exception {
-        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
         try {
-            NioSocketChannel socket = new NioSocketChannel();
+            EpollSocketChannel socket = new EpollSocketChannel();
             group.register(socket).sync();
 
             group.submit(() -> connection.server.acceptConnection(socket)).sync();
 
             assertThat(socket.config().isKeepAlive()).isTrue();
+            assertThat(socket.config().getTcpKeepIdle()).isOne();
+            assertThat(socket.config().getTcpKeepIntvl()).isOne();
+            assertThat(socket.config().getTcpKeepCnt()).isEqualTo(2);
         } finally {
             group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }

@@ -21,6 +21,8 @@ final class TestConnection {
     final EmbeddedChannel channel = new EmbeddedChannel();
     /** What the kernel reports. Bytes arrive without a delay in any case. */
     long roundTripMs;
+    /** If set, the kernel reports this instead. */
+    TcpState tcpState;
 
     TestConnection(long seed, String password) {
         this(seed, password, 512 << 20);
@@ -107,7 +109,15 @@ final class TestConnection {
     }
 
     private TcpState getTcpState(Channel socket) {
-        return new TcpState(
-                socket.isActive(), TimeUnit.MILLISECONDS.toMicros(roundTripMs), false, Long.MAX_VALUE, Long.MAX_VALUE);
+        return tcpState != null
+                ? tcpState
+                : new TcpState(
+                        socket.isActive(),
+                        TimeUnit.MILLISECONDS.toMicros(roundTripMs),
+                        false,
+                        // So no acknowledgment is a proof, unless a test sets tcpState.
+                        true,
+                        Long.MAX_VALUE,
+                        Long.MAX_VALUE);
     }
 }

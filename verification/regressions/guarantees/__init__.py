@@ -1,0 +1,1 @@
+"""Cases that must pass, and that need their own namespaces."""
