@@ -15,6 +15,12 @@ Volume snapshots restore only if each group has the same members on every volume
 
 `pause.pml` has a race for each of the first four, and each breaks `HoldKeepsMembers`.
 
+## Every start reports it
+
+Only `hold-while` compared the members, so a script with `stop` and `start --stop-id` exited 0 although replicas had moved. Each hold now has `members_unchanged` in the coordinator's state.
+It begins true if no group is changing, and the first change of `membership_version` clears it. The coordinators' own Raft membership is not in that state, so the leader puts it into the stop's action.
+A paused replica move counts as changing for a plain stop, which does not wait until the shard has logged the pause.
+
 ## Options that were rejected
 
 - **Comparing the topology's version.** It also rises for leader weights and disk sizes, so good snapshots would be refused.

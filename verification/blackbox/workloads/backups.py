@@ -48,7 +48,9 @@ class BackupOperator:
         session = self.session
         session.record.add_expectation("backup", f"exit code of backup: {result}", result.exit_code, 0, 75)
         if result.exit_code != 0:
-            session.decide_command("start", session.create_id("start"), {"hold": self.hold})
+            holds = session.run_query("/v1/status?brief=true")["holds"]
+            observed = {"stop_ids": [hold["stop_id"] for hold in holds]}
+            session.decide_command("start", session.create_id("start"), {"hold": self.hold, "observed_holds": observed})
         return result.exit_code == 0
 
     def read_backup(self, directory: Path, backup: Backup) -> Backup:

@@ -51,7 +51,9 @@ class Operator:
             time.sleep(self.random.uniform(0, 0.3))
             self.session.try_query("/v1/status", "status")
         if is_plain:
-            self.decide_command("start", self.session.create_id("start"), arguments)
+            holds = self.session.run_query("/v1/status?brief=true")["holds"]
+            observed = {"observed_holds": {"stop_ids": [hold["stop_id"] for hold in holds]}, "only_own": True}
+            self.decide_command("start", self.session.create_id("start"), arguments | observed)
         else:
             self.release_stop(stop_id)
         self.repeat_command()

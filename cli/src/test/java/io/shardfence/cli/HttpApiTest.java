@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.cli.fixture.TestCluster;
 import io.shardfence.config.NodeEntry;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import java.io.IOException;
@@ -38,7 +37,10 @@ class HttpApiTest {
         JsonNode status = CLUSTER.sendGet("coordinator-3", "/v1/status").expectJson(200);
         JsonNode conflict =
                 CLUSTER.sendPost(NODE, "/v1/stop", "{\"id\":\"replayed\"}").expectJson(409);
-        CLUSTER.sendPost(NODE, "/v1/start", "{\"id\":\"release\",\"hold\":\"nightly\"}")
+        CLUSTER.sendPost(
+                        NODE,
+                        "/v1/start",
+                        "{\"id\":\"release\",\"hold\":\"nightly\",\"observed_holds\":{\"stop_ids\":[\"replayed\"]}}")
                 .expectJson(200);
         JsonNode released = CLUSTER.sendPost("coordinator-3", "/v1/stop", stop).expectJson(409);
 
@@ -61,7 +63,7 @@ class HttpApiTest {
 
         CLUSTER.sendPost(NODE, "/v1/start", "{\"id\":\"unbroken\",\"stop_id\":\"later\"}")
                 .expectJson(200);
-        assertThat(response).startsWith("HTTP/1.1 503").contains("observed_holds");
+        assertThat(response).startsWith("HTTP/1.1 400").contains("observed_holds");
     }
 
     @Test
@@ -72,7 +74,7 @@ class HttpApiTest {
                 .releaseStop("release-next", "next")
                 .getOutcome()
                 .getStatus();
-        KnownBugs.expectFailure("caller-1", () -> assertThat(release).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK));
+        assertThat(release).isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
     }
 
     /** A half-close is what the node sees of a close, and lets the test wait for the response. */

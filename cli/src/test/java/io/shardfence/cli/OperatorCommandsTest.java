@@ -49,16 +49,26 @@ class OperatorCommandsTest {
     }
 
     @Test
-    void plainStartReleasesOneStopAndAllReleasesTheRest() {
-        for (String id : new String[] {"one", "two", "three"}) {
-            CLUSTER.runJson(0, "stop", "--id", id);
-        }
+    void plainStartReleasesOnlyTheOnlyStopOfItsCaller() {
+        CLUSTER.sendPost("coordinator-1", "/v1/stop", "{\"id\":\"theirs\",\"caller\":\"nightly\"}")
+                .expectJson(200);
+        assertThat(CLUSTER.runCli("start").expectExitCode(3).err()).contains("start --stop-id theirs");
+        CLUSTER.runJson(0, "stop", "--id", "one");
+        CLUSTER.runJson(0, "stop", "--id", "two");
         CLUSTER.runJson(0, "stop", "--id", "named", "--hold", "upgrade");
+        assertThat(CLUSTER.runCli("start").expectExitCode(3).err()).contains("--stop-id one", "--stop-id two");
 
-        assertThat(CLUSTER.runJson(0, "start").at("/outcome/released").toString())
-                .isEqualTo("[\"three\"]");
+        assertThat(CLUSTER.runJson(0, "start", "--stop-id", "two")
+                        .at("/outcome/members_unchanged")
+                        .isBoolean())
+                .isTrue();
+        JsonNode start = CLUSTER.runJson(0, "start", "--id", "retried");
+        CLUSTER.runJson(0, "stop", "--id", "three");
+        assertThat(CLUSTER.runJson(0, "start", "--id", "retried").get("outcome"))
+                .isEqualTo(start.get("outcome"));
+        assertThat(start.at("/outcome/released").toString()).isEqualTo("[\"one\"]");
         assertThat(CLUSTER.runJson(0, "start", "--all").at("/outcome/released").toString())
-                .isEqualTo("[\"one\",\"two\"]");
+                .isEqualTo("[\"theirs\",\"three\"]");
         assertThat(CLUSTER.runCli("start").expectExitCode(3).err()).contains("start --stop-id named");
         CLUSTER.runJson(2, "start", "--all", "--stop-id", "named");
         CLUSTER.runJson(0, "start", "--hold", "upgrade");

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         description = {
-            "Release one default hold: your own newest, or else the newest. Exit 3 if there is none.",
+            "Release your default hold if you have exactly one, or else that of --stopped if it is the only one. Otherwise exit 3.",
             "Moves resume when no hold remains."
         })
 public final class StartCommand extends ChangeCommand {
@@ -59,6 +59,11 @@ public final class StartCommand extends ChangeCommand {
         String released = outcome.getReleasedCount() == 0
                 ? "No hold had that name."
                 : "Released " + Text.escapeUnprintable(String.join(", ", outcome.getReleasedList())) + ".";
+        if (outcome.hasMembersUnchanged()) {
+            released += outcome.getMembersUnchanged()
+                    ? " Every group kept its members during the hold."
+                    : " Nodes or replicas may have been added, removed or repaired during the hold.";
+        }
         if (outcome.getRemainingHoldsCount() == 0) {
             return released + " No hold remains, so chunks may move.";
         }

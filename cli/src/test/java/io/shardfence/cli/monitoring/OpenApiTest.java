@@ -34,7 +34,7 @@ class OpenApiTest {
         sendPost(200, "/v1/plan", "{'kind':'drain','shard':1}");
         sendPost(200, "/v1/jobs", "{'id':'j','kind':'reshard','range':'0%..50%','to':[2]}");
         sendPost(200, "/v1/jobs/{job}/update", "{'id':'a','bytes_per_second':1000000}");
-        sendPost(200, "/v1/start", "{'id':'b'}");
+        sendPost(200, "/v1/start", "{'id':'b','observed_holds':{'stop_ids':['initial-stop']}}");
         TestCluster.waitUntil(
                 "the reshard", () -> cluster.getAdmin().getJob("j").hasEndTimeUs());
         sendPost(409, "/v1/jobs/{job}/abort", "{'id':'c'}");

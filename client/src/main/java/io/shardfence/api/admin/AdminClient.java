@@ -119,7 +119,10 @@ public final class AdminClient implements AutoCloseable {
         return executeCommand(Command.newBuilder().setId(id).setStop(stop).build());
     }
 
-    /** Releases one default hold: this user's newest, or else the newest. It is rejected if there is none. */
+    /**
+     * Releases this user's default hold if there is exactly one, or else that of a cluster that was created stopped if there is no
+     * other default hold. Otherwise it is rejected. Programs that share an account and a host should use {@link #releaseStop}.
+     */
     public CommandReply start(String id) {
         return releaseObservedHolds(id, "");
     }
@@ -145,6 +148,9 @@ public final class AdminClient implements AutoCloseable {
         StartCommand.Builder start = StartCommand.newBuilder()
                 .setHold(hold)
                 .setObservedHolds(ObservedHolds.listStopIds(status.getStatus(), hold));
+        if (hold.isEmpty()) {
+            start.setOnlyOwn(true);
+        }
         return withElapsedTime(startNs)
                 .executeCommand(Command.newBuilder().setId(id).setStart(start).build());
     }

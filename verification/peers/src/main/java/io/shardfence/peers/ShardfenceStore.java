@@ -61,7 +61,7 @@ final class ShardfenceStore extends RespStore {
     @Override
     public double moveRows() throws Exception {
         sendRequest(createRequest("start")
-                .POST(HttpRequest.BodyPublishers.ofString("{\"id\": \"move\", \"hold\": \"default\"}")));
+                .POST(HttpRequest.BodyPublishers.ofString("{\"id\": \"move\", \"stop_id\": \"initial-stop\"}")));
         Polling.waitUntil("the balancer", () -> {
             int movedCount = countMovedChunks();
             return movedCount >= chunkCount / 2

@@ -150,6 +150,11 @@ final class CommandHandler {
 
     private CoordinatorAction createAction(Command command) {
         CoordinatorAction action = CommandActions.createAction(command);
+        if (action.hasStop()) {
+            return action.toBuilder()
+                    .setCoordinatorsSettled(context.replica().hasTargetMembers())
+                    .build();
+        }
         if (action.hasBeginJob()) {
             return action.toBuilder()
                     .setCapacityRefusal(

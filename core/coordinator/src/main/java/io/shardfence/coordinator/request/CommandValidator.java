@@ -136,6 +136,10 @@ final class CommandValidator {
         problems.checkCondition(
                 start.getHold().isEmpty() || start.getStopId().isEmpty(), "hold and stop_id exclude each other");
         problems.checkCondition(!start.getAll() || start.getStopId().isEmpty(), "all and stop_id exclude each other");
+        problems.checkCondition(
+                !start.getOnlyOwn()
+                        || (start.getHold().isEmpty() && start.getStopId().isEmpty() && !start.getAll()),
+                "only_own excludes hold, stop_id and all");
     }
 
     private void checkReshard(ReshardCommand reshard) {

@@ -41,7 +41,7 @@ public final class ClusterState implements CoordinatorView {
     private static final int FORMAT_VERSION = 1;
     private static final long DEFAULT_REPAIR_TIMEOUT_MS = 60_000;
     private static final Command INITIAL_STOP = Command.newBuilder()
-            .setId("initial-stop")
+            .setId(HoldSelection.INITIAL_STOP_ID)
             .setStop(StopCommand.newBuilder().setHold(Defaults.HOLD_NAME).setReason("the cluster was created stopped"))
             .build();
 
@@ -182,6 +182,9 @@ public final class ClusterState implements CoordinatorView {
         long restoreVersion = restores.getRecord().getVersion();
         Topology topology = getTopology();
         ActionResult result = rolledBack && changesPlacement(action) ? ActionResult.of(false) : dispatchAction(action);
+        if (membership.getMembershipVersion() > topology.getVersion()) {
+            holds.onMembersChanged();
+        }
         if (getTopology().getVersion() != topology.getVersion() || (action.hasInitialize() && result.accepted())) {
             membership.setLeadershipId(decisions.getLeadershipId(), topology);
         }

@@ -65,8 +65,8 @@ public final class CommandActions {
         }
         CoordinatorAction.Builder action = CoordinatorAction.newBuilder();
         switch (command.getKindCase()) {
-            case STOP -> action.setStop(normalized);
-            case START -> action.setStart(normalized);
+            case STOP -> action.setStop(normalized).setCoordinatorsSettled(true);
+            case START -> action.setStart(normalized).setRejectsAmbiguousStart(true);
             case RESHARD, DRAIN ->
                 action.setBeginJob(normalized).setRejectsAbsentTarget(true).setReservesRules(true);
             case ABORT -> action.setAbort(normalized).setAlwaysKeepsServer(true);
@@ -203,8 +203,8 @@ public final class CommandActions {
             return Outcomes.createRejected(ClusterState.ROLLBACK_REASON);
         }
         return switch (command.getKindCase()) {
-            case STOP -> state.holds.stop(command);
-            case START -> state.holds.start(command);
+            case STOP -> state.holds.stop(command, action);
+            case START -> state.holds.start(command, action);
             case RESHARD, DRAIN -> state.jobActions.beginJob(command, action);
             case ABORT -> state.jobActions.abort(command, action);
             case UPDATE_JOB -> state.jobActions.updateJob(command.getUpdateJob());
@@ -267,7 +267,7 @@ public final class CommandActions {
     private static Command getArguments(Command command) {
         Command.Builder arguments = command.toBuilder().clearCaller().clearInvocation();
         if (command.hasStart()) {
-            arguments.getStartBuilder().clearObservedHolds();
+            arguments.getStartBuilder().clearObservedHolds().clearOnlyOwn();
         } else if (command.hasAbandonRestore()) {
             // A retry of `restore --abandon` reads the version anew.
             arguments.getAbandonRestoreBuilder().clearVersion();

@@ -1,15 +1,16 @@
 package io.shardfence.coordinator.state;
 
-import io.shardfence.protocol.Defaults;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.Blocker;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.DrainRecord;
 import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.HoldAge;
 import io.shardfence.protocol.wire.Outcome;
-import io.shardfence.protocol.wire.StartCommand;
+import io.shardfence.protocol.wire.ShardStatus;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
@@ -112,7 +113,7 @@ public final class HoldActions {
 
     /** Returns the outcome, or null while the stop drains. */
     @Nullable
-    Outcome stop(Command command) {
+    Outcome stop(Command command, CoordinatorAction action) {
         if (holdsByStopId.size() >= MAX_HOLD_COUNT) {
             return Outcomes.createRejected("there are already " + MAX_HOLD_COUNT + " holds, which is the limit");
         }
@@ -125,6 +126,13 @@ public final class HoldActions {
         if (command.getStop().hasReleaseAfterMs()) {
             hold.setReleaseAfterMs(command.getStop().getReleaseAfterMs());
         }
+        if (action.hasCoordinatorsSettled()) {
+            // A paused replica move counts too, because its shard may not have logged the pause yet.
+            hold.setMembersUnchanged(action.getCoordinatorsSettled()
+                    && state.getTopology().getShardsList().stream()
+                            .noneMatch(shard -> shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING
+                                    || Topologies.isChangingReplicas(shard)));
+        }
         holdsByStopId.put(command.getId(), hold.build());
         int abortedCount = state.moves.abortMovesKeepingCopies(context::isCoveredByStop);
         Outcome outcome = beginDrain(
@@ -134,25 +142,19 @@ public final class HoldActions {
         return outcome;
     }
 
-    Outcome start(Command command) {
-        StartCommand start = command.getStart();
-        List<Hold> matching = holdsByStopId.values().stream()
-                .filter(hold -> matchesHold(start, hold))
-                .toList();
-        boolean isPlain = start.getHold().isEmpty() && start.getStopId().isEmpty();
-        if (isPlain && matching.isEmpty()) {
-            return Outcomes.createRejected(
-                            "there is no default hold to release; if you had placed one, another start released it, and chunks may have moved")
-                    .toBuilder()
-                    .addAllRemainingHolds(HoldLists.limitDetails(holdsByStopId.values()))
-                    .build();
+    void onMembersChanged() {
+        holdsByStopId.replaceAll((stopId, hold) -> hold.getMembersUnchanged()
+                ? hold.toBuilder().setMembersUnchanged(false).build()
+                : hold);
+    }
+
+    Outcome start(Command command, CoordinatorAction action) {
+        HoldSelection selection =
+                HoldSelection.selectHolds(holdsByStopId.values(), command, action.getRejectsAmbiguousStart());
+        if (selection.refusal() != null) {
+            return selection.refusal();
         }
-        List<String> released = isPlain
-                ? List.of(chooseHold(matching, command.getCaller()).getStopId())
-                : matching.stream().map(Hold::getStopId).toList();
-        if (released.isEmpty() && !start.getStopId().isEmpty()) {
-            return Outcomes.createRejected("stop " + start.getStopId() + " is unknown or was released before");
-        }
+        List<String> released = selection.holds().stream().map(Hold::getStopId).toList();
         for (String stopId : released) {
             holdsByStopId.remove(stopId);
             agesByStopId.remove(stopId);
@@ -167,10 +169,13 @@ public final class HoldActions {
         if (!released.isEmpty() && !isHeld()) {
             state.timeline.addEvent("start", command.getId());
         }
-        return Outcomes.createOk()
+        Outcome.Builder outcome = Outcomes.createOk()
                 .addAllReleased(released)
-                .addAllRemainingHolds(HoldLists.limitDetails(holdsByStopId.values()))
-                .build();
+                .addAllRemainingHolds(HoldLists.limitDetails(holdsByStopId.values()));
+        if (action.getRejectsAmbiguousStart() && !released.isEmpty()) {
+            outcome.setMembersUnchanged(selection.holds().stream().allMatch(Hold::getMembersUnchanged));
+        }
+        return outcome.build();
     }
 
     /** Waits for the committed moves in {@code scope}. Returns the outcome if there is none, and null otherwise. */
@@ -213,22 +218,5 @@ public final class HoldActions {
         }
         LOG.debug("drained: term={} command={}", context.term, drain.commandId());
         return drain.outcome();
-    }
-
-    /** The newest goes first, so that the oldest stop spans the snapshots of scripts that overlap. */
-    private static Hold chooseHold(List<Hold> holds, String caller) {
-        return holds.stream()
-                .filter(hold -> hold.getCaller().equals(caller))
-                .reduce((older, newer) -> newer)
-                .orElse(holds.get(holds.size() - 1));
-    }
-
-    private static boolean matchesHold(StartCommand start, Hold hold) {
-        if (!start.getStopId().isEmpty()) {
-            return hold.getStopId().equals(start.getStopId());
-        }
-        return hold.getName().equals(start.getHold().isEmpty() ? Defaults.HOLD_NAME : start.getHold())
-                && (!start.hasObservedHolds()
-                        || start.getObservedHolds().getStopIdsList().contains(hold.getStopId()));
     }
 }

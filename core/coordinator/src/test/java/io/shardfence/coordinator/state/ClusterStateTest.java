@@ -93,7 +93,8 @@ class ClusterStateTest {
         int chunk = random.nextInt(2200);
         return switch (random.nextInt(20)) {
             case 0 -> script.runCommand(Commands.createStop(id));
-            case 1, 2, 3 -> script.runCommand(Commands.createStart(id));
+            case 1, 2 -> script.runCommand(Commands.createStart(id));
+            case 3 -> script.runCommand(Commands.createStartByHold(id, "default"));
             case 4 -> script.runCommand(Commands.createReshard(id, random.nextInt(50) + "%..50%", random.nextInt(4)));
             case 5 ->
                 script.runCommand(random.nextBoolean() ? Commands.createAbort(id, job) : Commands.createDrain(id, 3));

@@ -1,6 +1,7 @@
 package io.shardfence.coordinator.state;
 
 import static io.shardfence.fakes.Commands.createStart;
+import static io.shardfence.fakes.Commands.createStartByStopId;
 import static io.shardfence.fakes.Commands.createStop;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
@@ -18,6 +19,7 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.StartCommand;
 import io.shardfence.protocol.wire.StopIds;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HoldActionsTest {
@@ -83,22 +85,60 @@ class HoldActionsTest {
     }
 
     @Test
-    void plainStartReleasesTheNewestStopOfItsCallerOrElseTheNewest() {
-        for (String id : List.of("a1", "a2", "b1", "b2")) {
-            script.runCommand(
-                    createStop(id).toBuilder().setCaller(id.substring(0, 1)).build());
-        }
+    void plainStartReleasesOnlyTheOnlyDefaultHoldOfItsCaller() {
+        placeStops("a1", "a2", "b1");
         script.runCommand(
-                createStop("named", "backup").toBuilder().setCaller("a").build());
+                createStop("named", "backup").toBuilder().setCaller("b").build());
 
-        assertThat(runPlainStart("first", "a").getReleasedList()).containsExactly("a2");
-        assertThat(runPlainStart("second", "c").getReleasedList()).containsExactly("b2");
-        assertThat(runPlainStart("third", "a").getReleasedList()).containsExactly("a1");
-        assertThat(runPlainStart("fourth", "a").getReleasedList()).containsExactly("b1");
-        Outcome refusal = runPlainStart("fifth", "a");
+        Outcome ambiguous = runPlainStart("first", "a");
+        assertThat(runPlainStart("second", "b").getReleasedList()).containsExactly("b1");
+        script.runCommand(createStartByStopId("third", "a2"));
+        Outcome foreign = runPlainStart("fourth", "b");
 
-        assertThat(refusal.getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
-        assertThat(refusal.getRemainingHoldsList()).extracting(Hold::getStopId).containsExactly("named");
+        assertThat(List.of(ambiguous, foreign)).extracting(Outcome::getStatus).containsOnly(OUTCOME_STATUS_REJECTED);
+        assertThat(foreign.getRemainingHoldsList()).extracting(Hold::getStopId).containsExactly("a1", "named");
+    }
+
+    @Test
+    void plainStartReleasesTheInitialStopOnlyIfThereIsNoOtherDefaultHold() {
+        script.runCommand(createStop(HoldSelection.INITIAL_STOP_ID));
+        placeStops("a1");
+
+        assertThat(runPlainStart("first", "b").getStatus()).isEqualTo(OUTCOME_STATUS_REJECTED);
+        assertThat(runPlainStart("second", "a").getReleasedList()).containsExactly("a1");
+        assertThat(runPlainStart("third", "b").getReleasedList()).containsExactly(HoldSelection.INITIAL_STOP_ID);
+    }
+
+    @Test
+    void plainStartInTheLogOfVersion062ReleasesTheNewestStopOfItsCallerOrElseTheNewest() {
+        placeStops("a1", "a2", "b1", "b2");
+
+        List<Outcome> outcomes = Stream.of("a", "c")
+                .map(caller -> script.applyAction(CoordinatorAction.newBuilder()
+                                .setStart(createStart("start-" + caller).toBuilder()
+                                        .setCaller(caller)))
+                        .reply()
+                        .getOutcome())
+                .toList();
+
+        assertThat(outcomes).flatExtracting(Outcome::getReleasedList).containsExactly("a2", "b2");
+        assertThat(outcomes).noneMatch(Outcome::hasMembersUnchanged);
+    }
+
+    @Test
+    void startReportsWhetherMembersChangedDuringItsHold() {
+        script.runCommand(createStop("before"));
+        script.runCommand(createStop("spanning"));
+        assertThat(releaseStop("before").getMembersUnchanged()).isTrue();
+
+        Command.Builder addShard = Command.newBuilder().setId("add");
+        addShard.getAddShardsBuilder().setCount(1);
+        script.runCommand(addShard.build());
+        script.runCommand(createStop("during"));
+        script.restoreFromCheckpoint();
+
+        assertThat(List.of(releaseStop("spanning"), releaseStop("during")))
+                .allMatch(outcome -> outcome.hasMembersUnchanged() && !outcome.getMembersUnchanged());
     }
 
     @Test
@@ -206,8 +246,21 @@ class HoldActionsTest {
                 .isFalse();
     }
 
-    private Outcome runPlainStart(String id, String caller) {
-        return script.runCommand(createStart(id).toBuilder().setCaller(caller).build())
+    /** The first letter of each id is its caller. */
+    private void placeStops(String... ids) {
+        for (String id : ids) {
+            script.runCommand(
+                    createStop(id).toBuilder().setCaller(id.substring(0, 1)).build());
+        }
+    }
+
+    private Outcome releaseStop(String stopId) {
+        return script.runCommand(createStartByStopId("release-" + stopId, stopId))
                 .getOutcome();
+    }
+
+    private Outcome runPlainStart(String id, String caller) {
+        Command start = createStart(id, StartCommand.newBuilder().setOnlyOwn(true));
+        return script.runCommand(start.toBuilder().setCaller(caller).build()).getOutcome();
     }
 }

@@ -4,33 +4,26 @@ import com.google.protobuf.Message;
 import io.shardfence.httpapi.AdminRoute;
 import io.shardfence.httpapi.AdminRoutes;
 import io.shardfence.httpapi.HttpApi;
+import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.protocol.Histories;
-import io.shardfence.protocol.ObservedHolds;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.ErrorReply;
-import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.StartCommand;
-import io.shardfence.protocol.wire.StatusQuery;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.routing.ClusterClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Serves the {@link AdminRoutes} by sending each request to the coordinators. */
 record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingGroups, QueryGates gates) {
-    private static final String CLOSED_START_REASON =
-            "a start without 'stop_id' or 'observed_holds' is sent only while its connection"
-                    + " is open in both directions and has no further request";
-
     List<Route> createRoutes() {
         return AdminRoutes.ALL.stream()
                 .map(AdminRoutes::findVariants)
@@ -51,7 +44,8 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         int timeoutMs = RequestTimeouts.getTimeoutMs(request.getTimeoutMs(), request.hasCommand());
         StartCommand start = request.getCommand().getStart();
         if (request.getCommand().hasStart() && start.getStopId().isEmpty() && !start.hasObservedHolds()) {
-            return releaseObservedHolds(request, timeoutMs, httpRequest);
+            throw new InvalidInputException(
+                    "a start needs 'stop_id' or 'observed_holds', so that it cannot release a later stop; GET /v1/status lists the holds");
         } else if (variants.get(0).changesState()) {
             return sendRequest(request, timeoutMs, Runnable::run);
         }
@@ -59,35 +53,10 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
         return gate.submitQuery(timeoutMs, (remainingMs, encoder) -> sendRequest(request, remainingMs, encoder));
     }
 
-    /** Limits a start to the holds that existed while its client was connected, so that no delay lets it release a later stop. */
-    private CompletableFuture<Response> releaseObservedHolds(AdminRequest request, int timeoutMs, Request httpRequest) {
-        long startNs = System.nanoTime();
-        AdminRequest query = AdminRequest.newBuilder()
-                .setStatus(StatusQuery.newBuilder().setBrief(true))
-                .build();
-        return callCoordinators(query, timeoutMs)
-                .thenCompose(status -> httpRequest.connectionCheck().get().thenCompose(isConnected -> {
-                    if (status.hasError() || !isConnected) {
-                        Outcome failure = Outcomes.createRetryable(
-                                status.hasError() ? status.getError().getReason() : CLOSED_START_REASON);
-                        return encodeReply(request, Outcomes.createFailure(request, failure), Runnable::run);
-                    }
-                    AdminRequest.Builder limited = request.toBuilder();
-                    StartCommand.Builder start = limited.getCommandBuilder().getStartBuilder();
-                    start.setObservedHolds(ObservedHolds.listStopIds(status.getStatus(), start.getHold()));
-                    long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-                    return sendRequest(limited.build(), (int) Math.max(1, remainingMs), Runnable::run);
-                }));
-    }
-
     private CompletableFuture<Response> sendRequest(AdminRequest request, int timeoutMs, Executor encoder) {
-        return callCoordinators(request, timeoutMs).thenCompose(result -> encodeReply(request, result, encoder));
-    }
-
-    private CompletableFuture<AdminReply> callCoordinators(AdminRequest request, int timeoutMs) {
         CompletableFuture<AdminReply> reply = new CompletableFuture<>();
         client.sendAdminRequest(request, timeoutMs, reply::complete);
-        return reply;
+        return reply.thenCompose(result -> encodeReply(request, result, encoder));
     }
 
     static String formatCaller(String caller, String clientHost) {

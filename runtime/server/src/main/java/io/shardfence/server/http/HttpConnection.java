@@ -161,20 +161,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
         // The handler may keep what it has parsed, so the request counts until its response.
         connections.recordProgress(this, 0);
         // The handler may share its future with other requests, so a timeout completes only a copy.
-        pendingResponse = Router.runHandler(request.getMatch(), request.copyBody(), clientHost, this::checkConnection)
+        pendingResponse = Router.runHandler(request.getMatch(), request.copyBody(), clientHost)
                 .copy();
         pendingResponse.thenAcceptAsync(response -> sendResponse(request, response), channel.eventLoop());
-    }
-
-    /**
-     * Any thread may call it. A timer that a task sets, unlike a task, follows a poll of the socket. A pipelined request ends the
-     * polling, so it hides a close.
-     */
-    private CompletableFuture<Boolean> checkConnection() {
-        CompletableFuture<Boolean> isOpen = new CompletableFuture<>();
-        Runnable check = () -> isOpen.complete(channel.isActive() && !isInputClosed && pendingRequests.isEmpty());
-        channel.eventLoop().execute(() -> channel.eventLoop().schedule(check, 0, TimeUnit.MILLISECONDS));
-        return isOpen;
     }
 
     private void sendResponse(IncomingRequest request, Response response) {

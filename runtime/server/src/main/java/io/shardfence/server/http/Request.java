@@ -3,22 +3,12 @@ package io.shardfence.server.http;
 import io.shardfence.httpapi.RequestFields;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An authorized request that matched a route.
- *
- * @param connectionCheck tells whether the client still had its connection open at the time of the call
- */
+/** An authorized request that matched a route. */
 @SuppressWarnings("ArrayRecordComponent")
 record Request(
-        Map<String, String> pathVariables,
-        Map<String, List<String>> queryParameters,
-        byte[] body,
-        String clientHost,
-        Supplier<CompletableFuture<Boolean>> connectionCheck) {
+        Map<String, String> pathVariables, Map<String, List<String>> queryParameters, byte[] body, String clientHost) {
     /** Returns the path variables, query parameters and JSON body as one mutable tree. */
     Map<String, @Nullable Object> parseFields() {
         return RequestFields.collectFields(pathVariables, queryParameters, body);

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +57,7 @@ record Router(RequestGuard guard, List<Route> routes) {
     }
 
     /** The future never completes exceptionally. */
-    static CompletableFuture<Response> runHandler(
-            Match match, byte[] body, String clientHost, Supplier<CompletableFuture<Boolean>> connectionCheck) {
+    static CompletableFuture<Response> runHandler(Match match, byte[] body, String clientHost) {
         if (!(match instanceof Admitted admitted)) {
             return completedFuture(((Refused) match).response());
         }
@@ -67,8 +65,8 @@ record Router(RequestGuard guard, List<Route> routes) {
             if (admitted.route().method().equals("GET") && body.length > MAX_GET_BODY_BYTES) {
                 throw new InvalidInputException("the body of a GET is larger than " + MAX_GET_BODY_BYTES + " bytes");
             }
-            Request request = new Request(
-                    admitted.pathVariables(), admitted.target().parameters(), body, clientHost, connectionCheck);
+            Request request =
+                    new Request(admitted.pathVariables(), admitted.target().parameters(), body, clientHost);
             return admitted.route().handler().handleRequest(request).exceptionally(Router::reportFailure);
         } catch (RuntimeException e) {
             return completedFuture(createFailureResponse(e));

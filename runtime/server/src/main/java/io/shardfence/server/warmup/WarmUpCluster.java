@@ -37,6 +37,7 @@ final class WarmUpCluster {
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final EmbeddedHttpServer httpServer;
     private int commandCount;
+    private String stopId = "";
 
     private record Coordinator(int id, FakeDisk disk, FakeProcess process, CoordinatorNode node) {}
 
@@ -53,7 +54,7 @@ final class WarmUpCluster {
 
     /** Runs a stop across a crash of the leader, and an abort across a step-down. Throws if a request fails. */
     void runRound() {
-        runCommand("/v1/start", ",\"all\":true");
+        releaseHold();
         scheduler.runFor(BALANCING_MS);
         Coordinator leader = coordinators.stream()
                 .filter(coordinator -> coordinator.node().isLeader())
@@ -61,10 +62,10 @@ final class WarmUpCluster {
                 .orElseThrow();
         coordinators.remove(leader);
         leader.process().crash();
-        runCommand("/v1/stop", "");
+        stopId = runCommand("/v1/stop", "");
         startCoordinator(leader.id(), leader.disk());
 
-        runCommand("/v1/start", "");
+        releaseHold();
         scheduler.waitUntil(
                 () -> coordinators.stream()
                         .allMatch(coordinator -> coordinator
@@ -75,11 +76,17 @@ final class WarmUpCluster {
                 TIMEOUT_MS);
         runRequest("GET", "/v1/status", "");
         runRequest("GET", "/v1/moves", "");
-        runCommand("/v1/stop", "");
+        stopId = runCommand("/v1/stop", "");
 
         String job = runCommand("/v1/jobs", ",\"kind\":\"reshard\",\"range\":\"0%..50%\",\"to\":[4,5,6,7]");
         runRequest("POST", "/v1/step-down", "{}");
         runCommand("/v1/jobs/" + job + "/abort", "");
+    }
+
+    private void releaseHold() {
+        if (!stopId.isEmpty()) {
+            runCommand("/v1/start", ",\"stop_id\":\"" + stopId + "\"");
+        }
     }
 
     /** Returns the command's id. {@code jsonFields} is empty or begins with a comma. */

@@ -61,7 +61,7 @@ public final class CommandGenerator {
     Command drawStart(Command stop) {
         String id = recorder.createCommandId("start");
         String hold = stop.getStop().getHold();
-        // A plain start releases one default hold, which need not be that of this stop.
+        // Without `observed_holds`, a plain start releases the only default hold, which need not be that of this stop.
         Command.Builder byHold = Commands.createStartByHold(id, hold.equals("default") ? "" : hold).toBuilder();
         if (random.nextBoolean()) {
             byHold.getStartBuilder().getObservedHoldsBuilder().addStopIds(stop.getId());
