@@ -192,12 +192,17 @@
 
   <profiles>
     <profile>
-      <id>lint</id>
+      <id>peers</id>
       <modules>
-        <!-- Only checked here, so that building the product does not download other stores' drivers. -->
+        <!-- In a profile, so that building the product does not download other stores' drivers. -->
         <module>verification/peers</module>
       </modules>
+    </profile>
+    <profile>
+      <id>lint</id>
       <build>
+        <!-- Lint runs beside the tests, and must not skip the classes that another build has compiled. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>

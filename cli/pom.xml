@@ -97,8 +97,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- These tests mostly wait for processes. One test class runs for every 10 cores, and at least one. -->
-          <forkCount>0.1C</forkCount>
           <environmentVariables>
             <!-- The nodes of a test live for seconds, and on 2 cores the optimizing compiler would dominate them. -->
             <SHARDFENCE_NODE_OPTS>-XX:TieredStopAtLevel=1</SHARDFENCE_NODE_OPTS>

@@ -5,24 +5,29 @@ import signal
 import socket
 import subprocess
 from collections import Counter
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from blackbox.clients.cli import Cli
 from blackbox.clients.cluster_file import ClusterFile, Node
 
 PORT_COUNT = 60
+BLOCK_PORT_COUNT = 32
 REPLICA_COUNT = 3
 
 
-def find_base_port() -> int:
-    """Returns the first of PORT_COUNT free ports below the ephemeral range."""
-    for base_port in random.sample(range(24_000, 30_000, PORT_COUNT), 50):
-        try:
+def reserve_ports() -> tuple[int, ExitStack]:
+    """Returns the first of PORT_COUNT free ports below the ephemeral range, and the sockets that reserve them.
+
+    Like `local up` and the Java tests, it reserves a block by binding a UDP socket to the block's first port.
+    """
+    for base_port in random.sample(range(24_000, 30_000, BLOCK_PORT_COUNT), 50):
+        with suppress(OSError), ExitStack() as reservation:
+            for port in range(base_port, base_port + PORT_COUNT, BLOCK_PORT_COUNT):
+                reservation.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
             for port in range(base_port, base_port + PORT_COUNT):
                 socket.create_server(("127.0.0.1", port)).close()
-            return base_port
-        except OSError:
-            continue
+            return base_port, reservation.pop_all()
     raise RuntimeError(f"found no {PORT_COUNT} consecutive free ports from 24000 to 30000")
 
 
@@ -32,7 +37,8 @@ class LocalCluster:
         self.directory = directory
         hosts = ",".join(["127.0.0.1"] * server_count)
         shape = f"--hosts {hosts} --coordinators 3 --shards 8 --chunks {chunk_count}".split()
-        cli.require_success("init", "--dir", directory, "--base-port", find_base_port(), *shape)
+        base_port, self.port_reservation = reserve_ports()
+        cli.require_success("init", "--dir", directory, "--base-port", base_port, *shape)
         self.file = ClusterFile(directory / "cluster.yaml")
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.allowed_replacements: Counter[tuple[str, str]] = Counter()

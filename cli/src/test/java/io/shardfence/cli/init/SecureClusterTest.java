@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.local.Ports;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.config.ClusterFile;
 import io.shardfence.config.Credentials;
@@ -13,8 +14,6 @@ import io.shardfence.config.NodeEntry;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,8 +26,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,7 +58,7 @@ class SecureClusterTest {
                         "--shards",
                         "2",
                         "--base-port",
-                        findBasePort())
+                        String.valueOf(Ports.findFreeRange(PORT_COUNT)))
                 .expectExitCode(0);
         file = ClusterFile.load(directory.resolve("cluster.yaml"));
         credentials = file.getCredentials();
@@ -72,6 +69,11 @@ class SecureClusterTest {
         for (NodeEntry node : file.nodes()) {
             waitUntilListening(node.name());
         }
+        waitUntil(
+                "a coordinator leads",
+                () -> Cli.runCommand("status", "--cluster", file.path().toString())
+                                .exitCode()
+                        == 0);
     }
 
     @AfterAll
@@ -199,23 +201,5 @@ class SecureClusterTest {
                 .build()
                 .send(request, HttpResponse.BodyHandlers.discarding())
                 .statusCode();
-    }
-
-    /** The range is below the kernel's ephemeral ports, so no outgoing connection takes one meanwhile. */
-    private static String findBasePort() {
-        return ThreadLocalRandom.current()
-                .ints(100, 10_000, 15_000)
-                .filter(base -> IntStream.range(base, base + PORT_COUNT).allMatch(SecureClusterTest::isPortFree))
-                .mapToObj(Integer::toString)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardfence.simulator.campaign.Campaign;
 import io.shardfence.simulator.campaign.CampaignReport;
 import io.shardfence.simulator.cluster.RuleSet;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,11 +36,10 @@ class SeedsTest {
                 .isEmpty();
     }
 
-    /** A failure here is a bug that no fixed seed has found. The message holds the command that replays it. */
+    /** The seeds are fixed, so that a commit's result repeats. New seeds run in campaigns. */
     @Test
-    void freshSeedsPass() {
-        CampaignReport report =
-                Campaign.runSeeds(ThreadLocalRandom.current().nextLong(1L << 48), 40, null, THREAD_COUNT, 1);
+    void seedsAbove32BitsPass() {
+        CampaignReport report = Campaign.runSeeds(1L << 47, 40, null, THREAD_COUNT, 1);
 
         assertThat(report.failures()).isEmpty();
     }

@@ -1,0 +1,1 @@
+"""The program behind scripts/test: `stages` says what runs, and `scheduler` runs it in parallel."""
