@@ -14,7 +14,12 @@
 | Fail without a pin | A restore from a read-only or full repository must work. It warns instead. |
 | The prune writes a pinned manifest back | A kill in between would lose it. |
 
-- **What remains.** A restore without write access has no channel to a prune that has it. Two clusters that were cloned from volumes, or that 0.5.0 created with one id, share a pin, which the first to finish deletes.
+- **The second fix.** Two cases stayed open: a restore that could not pin only warned, and clones shared one pin, which the first to finish deleted.
+  A restore now draws a random id, which the coordinator's `RestoreRecord` keeps for resumed runs. The pin's name has it and the history id, and a cluster deletes only the pin of its own record.
+  A restore that cannot pin exits 3 before its fence. The row "Fail without a pin" above was wrong: such a restore must be possible, which `--unpinned` gives, but need not be the default.
+  A new id for each run was rejected: the run would have to delete its predecessor's pin, which may be the original's.
+- **What remains.** With `--unpinned`, a reader without write access has no channel to a prune. A run that dies between its pin and its fence leaves a pin, which `prune` reports until `--delete`.
+  Disks that are copied during a restore, and started without `restore --volumes`, still share its pin.
 - **Cost.** One small write for each run of a restore, and two more directories in each listing of a prune.
 - **Tests.** `BackupAfterRollbackTest.pruneKeepsTheBackupOfALostClusterAndThatOfAnUnfinishedRestore`, and three in `CatalogTest`, of which one writes the pin before each store call of a prune in turn.
-- **Expected to fail.** The prune after a refused pin, in that test of `BackupAfterRollbackTest`. For the shared pin, `restoreIntoACloneKeepsThePinOfTheOriginal`.
+  The refused pin is in the first of those tests, and the clone in `restoreIntoACloneKeepsThePinOfTheOriginal`.

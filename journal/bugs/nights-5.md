@@ -15,5 +15,5 @@
 | A history id in the manifest | One corrupt read would put a backup into the wrong history. A file's name is proved by a listing. |
 
 - **Cost.** Up to N more backups for each history, until the operator deletes them. Doubt begins a history: two concurrent first backups of a new cluster, or over 1,024 recorded leaderships of a shard between two backups.
-  Backups that 0.5.0 took on both sides of a recreation are not separated. `restore` without `--backup` still selects the newest of all.
+  Backups that 0.5.0 took on both sides of a recreation are not separated. [`restore` needs `--backup`](default-backup.md) if there are several histories.
 - **Tests.** `BackupAfterRollbackTest` (three tests), `CatalogTest.pruneKeepsTheNewestBackupsOfEachHistoryUntilTheyAreNamed`, `damageInAnEarlierHistoryKeepsItsIntactBackupAndBlocksNoPrune`.

@@ -19,7 +19,8 @@ class RepositoryOperator(BackupOperator):
 
     def try_backup(self) -> bool:
         session, begin_s = self.session, time.monotonic()
-        result = session.cli.run_command("backup", *self.source, "--hold", self.hold, "--cluster", session.cluster.path)
+        options = "--unencrypted", "--hold", self.hold, "--cluster", session.cluster.path
+        result = session.cli.run_command("backup", *self.source, *options)
         backup = Backup(begin_s, time.monotonic(), [], {})
         if not self.accept_result(result):
             return False

@@ -7,6 +7,7 @@ import io.shardfence.api.backup.BackupEvents;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.job.BackupDestination;
 import io.shardfence.backup.job.RepositoryBackup;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.hold.OwnHold;
@@ -56,6 +57,17 @@ public final class BackupCommand extends ClusterCommand {
     private boolean full;
 
     @Option(
+            names = "--new-repository",
+            description =
+                    "With --repository: go on although the repository that the cluster has used at that location is not there.")
+    private boolean newRepository;
+
+    @Option(
+            names = "--unencrypted",
+            description = "With --repository: let a cluster with credentials create a repository without a key.")
+    private boolean unencrypted;
+
+    @Option(
             names = "--output",
             paramLabel = "DIR",
             description = "In place of --repository: download snapshots into DIR, which must hold none.")
@@ -82,6 +94,10 @@ public final class BackupCommand extends ClusterCommand {
             throw new IllegalArgumentException("--output must not be empty");
         } else if (output != null && repositoryOptions.hasKey()) {
             throw new IllegalArgumentException("--output does not encrypt; use --repository, or give no key file");
+        } else if (output != null && newRepository) {
+            throw new IllegalArgumentException("--new-repository needs --repository");
+        } else if (unencrypted && repositoryOptions.hasKey()) {
+            throw new IllegalArgumentException("--unencrypted excludes --key-file and SHARDFENCE_KEY_FILE");
         } else if (maxPause.toMillis() > Limits.MAX_CUT_PAUSE_MS) {
             throw new IllegalArgumentException("--max-pause must be at most " + Limits.MAX_CUT_PAUSE_MS + "ms");
         }
@@ -98,8 +114,11 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private void addToRepository(AdminClient admin) throws IOException, InterruptedException {
-        try (Repository repository = Repository.openOrCreate(
-                        repositoryOptions.createAccess(), admin.getBriefStatus().getClusterId());
+        BackupDestination destination = new BackupDestination(
+                repositoryOptions.createAllowedAccess(getClusterFile()),
+                newRepository,
+                unencrypted || getClusterFile().credentialsDirectory() == null);
+        try (Repository repository = destination.openRepository(admin.getBriefStatus());
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
             BackupManifest manifest = new RepositoryBackup(admin, client, repository, getTimeout(), this::printNotice)
                     .addBackup(full, cut -> {

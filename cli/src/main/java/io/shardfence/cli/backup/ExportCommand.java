@@ -13,25 +13,17 @@ import io.shardfence.api.backup.RowSource;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.Repository;
-import io.shardfence.cli.hold.SignalGuard;
 import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Text;
-import io.shardfence.config.DurableFiles;
 import io.shardfence.coordinator.state.PositionRange;
-import io.shardfence.httpapi.RowLineWriter;
+import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +38,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "export", description = "Write rows as JSON Lines, from the cluster or from a backup.")
 public final class ExportCommand extends ClusterCommand {
-    private static final int BUFFER_BYTES = 256 << 10;
 
     @Spec
     private CommandSpec exportSpec;
@@ -66,7 +57,11 @@ public final class ExportCommand extends ClusterCommand {
             description = "Only these positions, as percentages or 16 hex digits.")
     private @Nullable String range;
 
-    @Option(names = "--output", required = true, paramLabel = "FILE", description = "The file to write or replace.")
+    @Option(
+            names = "--output",
+            required = true,
+            paramLabel = "FILE",
+            description = "The file to write or replace, or - for standard output.")
     private Path output;
 
     /** The positions, both inclusive, and within them perhaps only one key. */
@@ -83,7 +78,7 @@ public final class ExportCommand extends ClusterCommand {
         }
         Selection selection = parseSelection();
         try (Repository repository = repositoryOptions.openRepository()) {
-            BackupReader reader = new BackupReader(repository, repositoryOptions.readManifest(repository));
+            BackupReader reader = new BackupReader(repository, repositoryOptions.readManifestForRestore(repository));
             return writeRows(writer ->
                     reader.readPositions(selection.firstPosition(), selection.lastPosition(), (key, value) -> {
                         if (selection.key() == null || key.equals(selection.key())) {
@@ -152,45 +147,23 @@ public final class ExportCommand extends ClusterCommand {
     }
 
     private int writeRows(RowSource source) throws IOException, InterruptedException {
-        if (Files.exists(output) && !Files.isRegularFile(output)) {
-            throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
-        }
-        Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
-        Path directory = Objects.requireNonNull(target.getParent());
-        DurableFiles.createDirectories(directory);
         RowCounter counter = new RowCounter();
-        try (SignalGuard unused = new SignalGuard()) {
-            Path partialFile = Files.createTempFile(directory, ".", ".partial");
-            try {
-                writeFile(partialFile, writer -> source.readRows(counter.countBefore(writer)));
-                Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
-            } finally {
-                Files.deleteIfExists(partialFile);
-            }
+        RowSource counted = writer -> source.readRows(counter.countBefore(writer));
+        boolean isStandardOutput = output.toString().equals("-");
+        if (isStandardOutput) {
+            RowOutput.printRows(counted, getOut());
+        } else {
+            RowOutput.replaceFile(counted, output);
         }
-        DurableFiles.syncDirectory(directory);
         Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
         tree.put("path", output.toString());
-        printResult(
-                tree,
-                () -> "wrote " + Text.escapeUnprintable(output.toString()) + ": "
-                        + BackupReports.formatCounts(counter));
-        return ExitCodes.OK;
-    }
-
-    private static void writeFile(Path file, RowSource source) throws IOException, InterruptedException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            try (RowLineWriter writer =
-                    new RowLineWriter(new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES))) {
-                source.readRows((key, value) -> {
-                    try {
-                        writer.acceptRow(key, value);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                });
-            }
-            channel.force(true);
+        String text = "wrote " + (isStandardOutput ? "standard output" : Text.escapeUnprintable(output.toString()))
+                + ": " + BackupReports.formatCounts(counter);
+        if (isStandardOutput) {
+            getErr().println(isJson() ? Json.formatText(tree) : text);
+        } else {
+            printResult(tree, () -> text);
         }
+        return ExitCodes.OK;
     }
 }

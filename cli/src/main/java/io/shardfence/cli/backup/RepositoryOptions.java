@@ -1,8 +1,11 @@
 package io.shardfence.cli.backup;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.api.backup.Failures;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.config.AllowedRepositories;
+import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.RepositoryAccess;
 import java.io.IOException;
@@ -39,7 +42,8 @@ class RepositoryOptions {
         @Option(
                 names = "--backup",
                 paramLabel = "ID",
-                description = "The backup in the repository (default: the newest).")
+                description =
+                        "The backup in the repository (default: the newest; restore and export need it if the repository has several histories).")
         private @Nullable String backupId;
 
         @Override
@@ -50,8 +54,17 @@ class RepositoryOptions {
             return super.isPresent();
         }
 
+        boolean hasBackupId() {
+            return backupId != null;
+        }
+
+        /** Selects no default among several histories. */
         BackupManifest readManifestForRestore(Repository repository) throws IOException {
-            return new Catalog(repository).readManifestForRestore(backupId);
+            Catalog catalog = new Catalog(repository);
+            return catalog.readManifestForRestore(
+                    backupId != null
+                            ? backupId
+                            : catalog.selectDefaultBackupId().orElse(null));
         }
 
         BackupManifest readManifest(Repository repository) throws IOException {
@@ -71,6 +84,17 @@ class RepositoryOptions {
         return Repository.open(createAccess());
     }
 
+    /** As {@link #createAccess}, for a repository that the servers will use. Their own check would follow the command's first write. */
+    final RepositoryAccess createAllowedAccess(ClusterFile clusterFile) throws IOException {
+        RepositoryAccess access = createAccess();
+        clusterFile
+                .findRepositoryRefusal(access.getLocation(), access.getS3Endpoint())
+                .ifPresent(reason -> {
+                    throw Failures.createRejected(reason);
+                });
+        return access;
+    }
+
     final RepositoryAccess createAccess() throws IOException {
         if (location == null || location.isBlank()) {
             throw new IllegalArgumentException("--repository is required");
@@ -86,8 +110,7 @@ class RepositoryOptions {
             throw new IllegalArgumentException(
                     "--repository must be a directory or s3://bucket/prefix, but is " + location);
         }
-        return access.setS3Endpoint(
-                        findVariable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL").orElse(""))
+        return access.setS3Endpoint(AllowedRepositories.getDefaultEndpoint())
                 .setS3Region(findVariable("AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1"))
                 .setS3AccessKeyId(findVariable("AWS_ACCESS_KEY_ID").orElse(""))
                 .setS3SecretAccessKey(findVariable("AWS_SECRET_ACCESS_KEY").orElse(""))

@@ -3,13 +3,16 @@ package io.shardfence.cli.backup;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Restore;
+import io.shardfence.api.backup.UnfinishedRestore;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.job.RepositoryRestore;
+import io.shardfence.backup.job.RestorePins;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.OutcomeText;
 import io.shardfence.protocol.wire.BackupManifest;
+import io.shardfence.protocol.wire.CommandReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -34,10 +37,27 @@ public final class RestoreCommand extends ChangeCommand {
     private @Nullable Path directory;
 
     @Option(
+            names = "--discard",
+            description =
+                    "Delete the rows of the unfinished restore, and end it. With --repository, also unpin its backup.")
+    private boolean discard;
+
+    @Option(
             names = "--abandon",
             description =
-                    "Give up the unfinished restore. The cluster then serves the rows that were loaded, and reports the others as not found.")
+                    "Stop the unfinished restore. The cluster then serves reads of the loaded rows, and refuses all other requests.")
     private boolean abandon;
+
+    @Option(
+            names = "--accept-data-loss",
+            description = "With --abandon: serve all requests, and report the rows that were not loaded as not found.")
+    private boolean acceptDataLoss;
+
+    @Option(
+            names = "--unpinned",
+            description =
+                    "With --repository: go on if the backup cannot be pinned against `backup prune`, as in a read-only repository.")
+    private boolean unpinned;
 
     @Mixin
     private StopIdOption stopIdOption;
@@ -48,18 +68,44 @@ public final class RestoreCommand extends ChangeCommand {
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         stopIdOption.requireDirectory(directory);
-        if (Collections.frequency(List.of(abandon, directory != null, repositoryOptions.isPresent()), true) != 1) {
-            throw new IllegalArgumentException("give one of DIR, --repository and --abandon");
+        if (Collections.frequency(List.of(abandon, directory != null, discard || repositoryOptions.isPresent()), true)
+                != 1) {
+            throw new IllegalArgumentException("give one of DIR, --repository, --discard and --abandon");
+        } else if (acceptDataLoss && !abandon) {
+            throw new IllegalArgumentException("--accept-data-loss needs --abandon");
+        } else if (unpinned && !repositoryOptions.isPresent()) {
+            throw new IllegalArgumentException("--unpinned needs --repository");
+        } else if (discard && repositoryOptions.hasBackupId()) {
+            throw new IllegalArgumentException(
+                    "--discard takes no --backup: it discards the cluster's unfinished restore");
         }
-        if (repositoryOptions.isPresent()) {
-            return restoreRepository(admin);
-        }
-        if (directory != null) {
+        if (discard) {
+            return discardRestore(admin);
+        } else if (directory != null) {
             return restoreDirectory(admin, directory);
         }
+        return abandon ? abandonRestore(admin) : restoreRepository(admin);
+    }
+
+    private int abandonRestore(AdminClient admin) {
         return reportReply(
-                Restore.abandonRestore(admin, getId("abandon")),
-                () -> "Abandoned the restore. The cluster serves again, without the rows that were not loaded.");
+                UnfinishedRestore.abandonRestore(admin, getId("abandon"), acceptDataLoss),
+                () -> acceptDataLoss
+                        ? "Abandoned the restore. The cluster serves again, without the rows that were not loaded."
+                        : "Abandoned the restore. If it had begun to load, the cluster serves only reads of the loaded rows, until you resume it, or run `restore --discard` or `restore --abandon --accept-data-loss`.");
+    }
+
+    private int discardRestore(AdminClient admin) throws IOException, InterruptedException {
+        try (Repository repository = repositoryOptions.isPresent() ? repositoryOptions.openRepository() : null;
+                ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
+            RestorePins pins = repository == null ? null : new RestorePins(admin, repository, this::printNotice);
+            CommandReply reply = UnfinishedRestore.discardRestore(admin, client, getId("discard"));
+            if (pins != null && ExitCodes.getExitCode(reply) == ExitCodes.OK) {
+                pins.deleteUnneededPins();
+            }
+            return reportReply(
+                    reply, () -> "Discarded the restore. The cluster serves again, and has no row of the backup.");
+        }
     }
 
     private int restoreDirectory(AdminClient admin, Path source) throws IOException, InterruptedException {
@@ -76,10 +122,10 @@ public final class RestoreCommand extends ChangeCommand {
     }
 
     private int restoreRepository(AdminClient admin) throws IOException, InterruptedException {
-        try (Repository repository = repositoryOptions.openRepository()) {
+        try (Repository repository = Repository.open(repositoryOptions.createAllowedAccess(getClusterFile()))) {
             BackupManifest manifest = repositoryOptions.readManifestForRestore(repository);
             RepositoryRestore source =
-                    new RepositoryRestore(admin, repository, manifest, getTimeout(), this::printNotice);
+                    new RepositoryRestore(admin, repository, manifest, getTimeout(), unpinned, this::printNotice);
             printNotice("found every file of " + BackupReports.formatBackup(manifest));
             Restore.Result result;
             try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {

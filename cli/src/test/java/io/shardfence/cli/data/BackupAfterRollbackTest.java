@@ -17,7 +17,6 @@ import io.shardfence.backup.job.RepositoryBackup;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.fixture.TestCluster;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.PendingBackup;
@@ -91,6 +90,48 @@ class BackupAfterRollbackTest {
         JsonNode prune = runPrune();
         assertThat(prune.get("kept")).containsExactly(restoredId, newId);
         assertThat(prune.get("earlier_history_backups")).containsExactly(restoredId);
+    }
+
+    @Test
+    void backupOfALaterHistoryIsNoDefaultAndPrunesNoBackupOfTheEarlierOne() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, TestRows.createRows(1_000));
+        String completeId = runBackup().get("backup").asText();
+        restoreVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("health-check", "ok"));
+        String newestId = "";
+        for (int night = 0; night < 3; night++) {
+            newestId = runBackup().get("backup").asText();
+            cluster.runJson(0, "verify", "--repository", getRepositoryPath());
+            assertThat(runPrune().get("kept")).map(JsonNode::asText).containsExactly(completeId, newestId);
+        }
+        restoreVolumes(nodes);
+
+        Path output = directory.resolve("rows.jsonl");
+        cluster.runJson(3, "export", "--repository", getRepositoryPath(), "--output", output.toString());
+        assertThat(output).doesNotExist();
+        assertThat(cluster.runJson(3, "restore", "--repository", getRepositoryPath())
+                        .toString())
+                .contains("--backup " + completeId, "--backup " + newestId);
+        cluster.runJson(0, "restore", "--repository", getRepositoryPath(), "--backup", completeId);
+        assertThat(TestRows.readRows(cluster)).isEqualTo(TestRows.createRows(1_000));
+    }
+
+    @Test
+    void clusterThatHasRestoredARepositoryExpectsItAtItsFirstBackup() throws IOException {
+        List<String> nodes = List.of("coordinator-1", "server-1");
+        saveVolumes(nodes);
+        TestRows.writeRows(cluster, Map.of("added", "saved"));
+        runBackup();
+        restoreVolumes(nodes);
+        cluster.runJson(0, "restore", "--repository", getRepositoryPath());
+
+        Files.move(Path.of(getRepositoryPath()), directory.resolve("unmounted"));
+
+        assertThat(cluster.runJson(3, "backup", "--repository", getRepositoryPath())
+                        .toString())
+                .contains("--new-repository");
     }
 
     @Test
@@ -243,9 +284,7 @@ class BackupAfterRollbackTest {
         restoreVolumes(nodes);
         cluster.runJson(0, restore);
 
-        JsonNode prune = runPrune();
-        KnownBugs.expectFailure(
-                "nights-4", () -> assertThat(prune.get("deleted")).isEmpty());
+        assertThat(runPrune().get("deleted")).isEmpty();
     }
 
     @Test
@@ -262,14 +301,18 @@ class BackupAfterRollbackTest {
         flipBit(rowFile);
         // A file in place of the directory refuses the pin, even to root.
         Path pins = Files.createFile(Path.of(getRepositoryPath(), "restores"));
-        assertThat(cluster.runCli(restore).expectExitCode(3).err()).contains("cannot pin", "is corrupt");
+        assertThat(cluster.runCli(restore).expectExitCode(3).err()).contains("cannot pin", "--unpinned");
+        assertThat(cluster.getAdmin().getStatus().hasRestore()).isFalse();
+        assertThat(cluster.runCli("restore", "--unpinned", "--backup", restoredId, "--repository", getRepositoryPath())
+                        .expectExitCode(3)
+                        .err())
+                .contains("cannot pin", "is corrupt");
         Files.delete(pins);
-        Path unpinnedCopy = directory.resolve("unpinned");
-        PathUtils.copyDirectory(pins.getParent(), unpinnedCopy);
-        JsonNode unpinnedPrune =
-                cluster.runJson(0, "backup", "prune", "--keep=1", "--repository", unpinnedCopy.toString());
-        KnownBugs.expectFailure(
-                "nights-4", () -> assertThat(unpinnedPrune.get("deleted")).isEmpty());
+        cluster.runJson(3, restore);
+        assertThat(pins).isNotEmptyDirectory();
+        cluster.runJson(0, "restore", "--discard", "--repository", getRepositoryPath());
+        assertThat(pins).isEmptyDirectory();
+        cluster.runJson(3, restore);
         cluster.runJson(3, restore);
         flipBit(rowFile);
 
@@ -379,7 +422,17 @@ class BackupAfterRollbackTest {
     private void assertBackupEqualsCluster() {
         Path saved = directory.resolve("saved.jsonl");
         Path live = directory.resolve("live.jsonl");
-        cluster.runJson(0, "export", "--repository", getRepositoryPath(), "--output", saved.toString());
+        JsonNode backups = cluster.runJson(0, "backup", "list", "--repository", getRepositoryPath())
+                .get("backups");
+        cluster.runJson(
+                0,
+                "export",
+                "--backup",
+                backups.get(backups.size() - 1).get("backup").asText(),
+                "--repository",
+                getRepositoryPath(),
+                "--output",
+                saved.toString());
         cluster.runJson(0, "export", "--output", live.toString());
         assertThat(saved).isNotEmptyFile().hasSameTextualContentAs(live);
     }

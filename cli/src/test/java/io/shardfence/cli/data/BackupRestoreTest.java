@@ -100,15 +100,15 @@ class BackupRestoreTest {
     }
 
     @Test
-    void abandonedRestoreLetsTheClusterServeAgain() {
+    void restoreThatIsAbandonedWithItsDataLossLetsTheClusterServeAgain() {
         SOURCE.runJson(3, "restore", "--abandon");
         SOURCE.getAdmin().executeCommand(Commands.createRestoreBegin("begin", "lost-backup", 0));
         SOURCE.runJson(3, "backup", "--output", directory.toString());
 
-        SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon");
+        SOURCE.runJson(0, "restore", "--abandon", "--accept-data-loss", "--id", "abandon");
 
         assertThat(TestRows.readRows(SOURCE)).isEqualTo(ROWS);
-        assertThat(SOURCE.runJson(0, "restore", "--abandon", "--id", "abandon")
+        assertThat(SOURCE.runJson(0, "restore", "--abandon", "--accept-data-loss", "--id", "abandon")
                         .get("replayed")
                         .asBoolean())
                 .isTrue();

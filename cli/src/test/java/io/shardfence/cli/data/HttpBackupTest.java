@@ -7,12 +7,18 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.HttpResult;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.wire.BeginRestoreCommand;
+import io.shardfence.protocol.wire.RestoreStage;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -31,6 +37,16 @@ class HttpBackupTest {
 
     @TempDir
     Path directory;
+
+    @BeforeEach
+    void allowRepository() throws IOException {
+        for (TestCluster cluster : List.of(source, target)) {
+            Files.writeString(
+                    cluster.getLocalCluster().getClusterFilePath(),
+                    "\nallowed_repositories: ['" + directory.resolve("repository") + "']\n",
+                    StandardOpenOption.APPEND);
+        }
+    }
 
     @Test
     void everyBackupOperationWorksOverHttp() throws Exception {
@@ -61,7 +77,16 @@ class HttpBackupTest {
         assertThat(runOperation(source, 409, "/v1/restore", "'id':'e',REPOSITORY")
                         .toString())
                 .contains("not empty");
-        runOperation(target, 200, "/v1/restore", "'id':'e',REPOSITORY");
+        target.getAdmin()
+                .executeCommand(Commands.createRestoreBegin("begin", "lost-backup", 0).toBuilder()
+                        .mergeBeginRestore(BeginRestoreCommand.newBuilder()
+                                .setStage(RestoreStage.RESTORE_STAGE_LOADING)
+                                .build())
+                        .build());
+        runOperation(target, 400, "/v1/restore/abandon", "'id':'abandon','version':1");
+        runOperation(target, 200, "/v1/restore/abandon", "'id':'abandon','version':1,'mode':'serve_loaded_rows'");
+        runOperation(target, 200, "/v1/restore/discard", "'id':'discard'");
+        runOperation(target, 200, "/v1/restore", "'id':'e',REPOSITORY,'unpinned':false");
         assertThat(TestRows.readRows(target)).isEqualTo(rows);
 
         TestRows.writeRows(source, Map.of("--clé", "mistake"));

@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.BackupSet;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.Restore;
 import io.shardfence.api.backup.RestoreSource;
+import io.shardfence.api.data.KeyPage;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.CliResult;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.RestoreRecord;
 import io.shardfence.protocol.wire.RestoreStage;
 import java.lang.reflect.Proxy;
@@ -86,7 +90,7 @@ class RestoreSafetyTest {
                 3, "salvage", "--shard=0", "--output=" + CLUSTER.getDirectory().resolve("salvage.jsonl"));
 
         assertThat(result.get("warnings")).map(JsonNode::asText).containsExactly(Restores.UNFINISHED_REASON);
-        CLUSTER.runJson(0, "restore", "--abandon");
+        CLUSTER.runJson(0, "restore", "--discard");
         CLUSTER.runJson(0, "start", "--hold", "salvage");
     }
 
@@ -106,13 +110,66 @@ class RestoreSafetyTest {
     }
 
     @Test
+    void abandonedRestoreServesItsLoadedRowsAndReportsNoRowAsAbsent() {
+        loadOneRow();
+        CLUSTER.runJson(0, "restore", "--abandon");
+
+        byte[] loadedKey = "key1".getBytes(UTF_8);
+        byte[] missingKey = "key2".getBytes(UTF_8);
+        try (ShardfenceClient client = TestRows.connectClient(CLUSTER)) {
+            assertThat(client.get(loadedKey).join()).contains("value".getBytes(UTF_8));
+            for (CompletableFuture<?> request : List.of(
+                    client.get(missingKey),
+                    client.exists(missingKey),
+                    client.setIfAbsent(missingKey, missingKey),
+                    client.delete(loadedKey),
+                    client.scanKeys(KeyPage.FIRST, 10))) {
+                assertThatThrownBy(request::join).hasMessageContaining(Restores.UNFINISHED_REASON);
+            }
+        }
+        CLUSTER.runJson(3, "backup", "--repository", repository.toString());
+
+        assertThat(runRestore(0, "after-abandon").get("result").asText()).isEqualTo("resumed");
+        assertThat(TestRows.readRows(CLUSTER)).isEqualTo(BACKUP_ROWS);
+    }
+
+    @Test
+    void discardDeletesTheLoadedRowsOnceAndFencesTheirLoader() {
+        CLUSTER.runJson(3, "restore", "--discard");
+        long token = loadOneRow();
+
+        CLUSTER.runJson(0, "restore", "--discard", "--id", "discard");
+
+        assertThat(writeRow(token).isFailure()).isTrue();
+        assertThat(TestRows.readRows(CLUSTER)).isEmpty();
+        loadOneRow();
+        assertThat(CLUSTER.runJson(0, "restore", "--discard", "--id", "discard")
+                        .get("replayed")
+                        .asBoolean())
+                .isTrue();
+        CLUSTER.runJson(0, "restore", "--abandon", "--accept-data-loss");
+        assertThat(TestRows.readRows(CLUSTER)).containsOnlyKeys("key1");
+    }
+
+    @Test
+    void discardKeepsTheRowsOfUsersThatPrecedeTheFence() {
+        TestRows.writeRows(CLUSTER, USER_ROWS);
+        beginRestore(RestoreStage.RESTORE_STAGE_CHECKING);
+
+        CLUSTER.runJson(0, "restore", "--discard");
+
+        assertThat(TestRows.readRows(CLUSTER)).isEqualTo(USER_ROWS);
+    }
+
+    @Test
     void restoreOfAnEarlierReleaseResumesWithoutOverwriting() {
         for (Map<String, String> userRows : List.of(USER_ROWS, Map.of("other", "row"))) {
             TestRows.writeRows(CLUSTER, userRows);
             beginRestore(RestoreStage.RESTORE_STAGE_UNSPECIFIED);
             runRestore(3, "without-stage");
             assertThat(Restores.isUnfinished(getRecord())).isTrue();
-            CLUSTER.runJson(0, "restore", "--abandon");
+            CLUSTER.runJson(3, "restore", "--discard");
+            CLUSTER.runJson(0, "restore", "--abandon", "--accept-data-loss");
             assertThat(TestRows.readRows(CLUSTER)).containsAllEntriesOf(userRows);
             deleteRows();
         }
@@ -147,7 +204,7 @@ class RestoreSafetyTest {
                 getClass().getClassLoader(), new Class<?>[] {RestoreSource.class}, (proxy, method, arguments) -> {
                     Object result = method.invoke(backup, arguments);
                     if (method.getName().equals("loadRows")) {
-                        CLUSTER.runJson(0, "restore", "--abandon");
+                        CLUSTER.runJson(0, "restore", "--discard");
                     }
                     return result;
                 });
@@ -214,6 +271,25 @@ class RestoreSafetyTest {
                         .toBuilder();
         begin.getBeginRestoreBuilder().setStage(stage);
         Failures.requireOk(CLUSTER.getAdmin().executeCommand(begin.build()).getOutcome());
+    }
+
+    /** Leaves the state of a run that was killed after its first row, and returns its token. */
+    private static long loadOneRow() {
+        beginRestore(RestoreStage.RESTORE_STAGE_LOADING);
+        long token = getRecord().getVersion();
+        assertThat(writeRow(token).status()).isEqualTo(DataResult.Status.OK);
+        return token;
+    }
+
+    private static DataResult writeRow(long restoreToken) {
+        try (ShardfenceClient client = TestRows.connectClient(CLUSTER);
+                ShardfenceClient loader = client.connectForRestore(restoreToken)) {
+            return loader.execute(
+                            OperationKind.OPERATION_KIND_SET,
+                            ByteString.copyFromUtf8("key1"),
+                            ByteString.copyFromUtf8("value"))
+                    .join();
+        }
     }
 
     private static RestoreRecord getRecord() {

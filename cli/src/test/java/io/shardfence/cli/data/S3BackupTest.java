@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -83,6 +84,10 @@ class S3BackupTest {
                     Files.writeString(directory.resolve("token"), "token").toString(),
                     "SHARDFENCE_NODE_OPTS",
                     certificate.trustOptions()));
+            Files.writeString(
+                    source.getLocalCluster().getClusterFilePath(),
+                    "\nallowed_repositories: ['s3://bucket/nightly']\n",
+                    StandardOpenOption.APPEND);
             source.killNode("server-1");
             source.startNodesFromShell(environment.entrySet().stream()
                             .map(entry -> "export " + entry.getKey() + "='" + entry.getValue() + "'")

@@ -55,7 +55,8 @@ class OpenApiTest {
         sendPost(404, "/v1/nodes", "{'id':'g','remove':'absent'}");
         sendPost(200, "/v1/restore/begin", "{'id':'r1','backup':'b','source':'/backups/b'}");
         sendPost(409, "/v1/restore/finish", "{'id':'r2','version':7}");
-        sendPost(200, "/v1/restore/abandon", "{'id':'r3','version':1}");
+        sendPost(200, "/v1/restore/abandon", "{'id':'r3','version':1,'mode':'accept_data_loss'}");
+        sendPost(400, "/v1/restore/discard", "{'id':'i','repository':'relative'}");
         TestCluster.waitUntil(
                 "the new shard", () -> cluster.getAdmin().checkHealth().getOk());
         for (Map.Entry<String, JsonNode> path : description.get("paths").properties()) {

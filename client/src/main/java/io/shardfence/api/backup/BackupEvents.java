@@ -5,9 +5,11 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.RecordBackupCommand;
 
 /** Records the steps of a backup in the coordinator's log. */
 public final class BackupEvents {
@@ -15,9 +17,22 @@ public final class BackupEvents {
 
     /** {@code cutTimeUs} is 0 except for FINISH. After COMMIT an ABANDON is an id conflict, and the reverse. */
     public static Outcome recordEvent(AdminClient admin, String backupId, BackupEvent event, long cutTimeUs) {
-        Command.Builder command = Command.newBuilder().setId(getCommandId(backupId, event));
-        command.getRecordBackupBuilder().setBackup(backupId).setEvent(event).setTimeUs(cutTimeUs);
-        return admin.executeCommand(command.build()).getOutcome();
+        return sendEvent(
+                admin,
+                RecordBackupCommand.newBuilder()
+                        .setBackup(backupId)
+                        .setEvent(event)
+                        .setTimeUs(cutTimeUs));
+    }
+
+    /** Records BEGIN, and that the cluster uses {@code repository}. */
+    public static Outcome recordBegin(AdminClient admin, String backupId, KnownRepository repository) {
+        return sendEvent(
+                admin,
+                RecordBackupCommand.newBuilder()
+                        .setBackup(backupId)
+                        .setEvent(BackupEvent.BACKUP_EVENT_BEGIN)
+                        .setRepository(repository));
     }
 
     /** Returns whether this cluster has recorded the beginning of the backup. */
@@ -31,6 +46,14 @@ public final class BackupEvents {
         }
         Failures.requireOk(outcome);
         return true;
+    }
+
+    private static Outcome sendEvent(AdminClient admin, RecordBackupCommand.Builder event) {
+        return admin.executeCommand(Command.newBuilder()
+                        .setId(getCommandId(event.getBackup(), event.getEvent()))
+                        .setRecordBackup(event)
+                        .build())
+                .getOutcome();
     }
 
     private static String getCommandId(String backupId, BackupEvent event) {

@@ -4,10 +4,10 @@ import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Command;
-import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeQuery;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -33,6 +33,8 @@ public final class Restore {
     private final String runId = "restore-" + UUID.randomUUID();
     /** Makes this run's tokens differ from those of any run in an earlier creation of the cluster. */
     private final int skippedVersionCount = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    private long restoreId;
 
     /** What a successful restore had to do. */
     public enum Result {
@@ -67,18 +69,10 @@ public final class Restore {
         return new Restore(admin, backup, id).runRestore(client);
     }
 
-    /** Ends the unfinished restore, so that the cluster serves the rows that it has. Rejected if there is none. */
-    public static CommandReply abandonRestore(AdminClient admin, String id) {
-        Command.Builder abandon = Command.newBuilder().setId(id);
-        abandon.getAbandonRestoreBuilder()
-                .setVersion(admin.getStatus().getRestore().getVersion());
-        return admin.executeCommand(abandon.build());
-    }
-
     private Result runRestore(ShardfenceClient client) throws IOException, InterruptedException {
         // The version is read first, so that a finish after the lookup of the id makes the begin fail.
         RestoreRecord latest = admin.getStatus().getRestore();
-        if (isIdRecorded()) {
+        if (isIdRecorded(admin, id)) {
             Failures.requireOk(finishRestore(latest.getVersion()));
             return Result.REPLAYED;
         }
@@ -94,7 +88,11 @@ public final class Restore {
             return Result.ALREADY_RESTORED;
         }
         RestoreStage stage = resuming ? latest.getStage() : RestoreStage.RESTORE_STAGE_CHECKING;
-        backup.pinBackup(resuming && latest.getBackup().equals(backup.getDigest()));
+        boolean resumesBackup = resuming && latest.getBackup().equals(backup.getDigest());
+        restoreId = resumesBackup
+                ? latest.getRestoreId()
+                : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        backup.pinBackup(restoreId, resumesBackup);
         Failures.requireOk(beginRestore(latest.getVersion(), stage));
         long token = getNextToken(latest.getVersion());
         if (stage == RestoreStage.RESTORE_STAGE_CHECKING) {
@@ -115,7 +113,7 @@ public final class Restore {
         return resuming ? Result.RESUMED : Result.RESTORED;
     }
 
-    private boolean isIdRecorded() {
+    static boolean isIdRecorded(AdminClient admin, String id) {
         AdminReply reply = admin.sendRequest(AdminRequest.newBuilder()
                 .setOutcome(OutcomeQuery.newBuilder().setId(id))
                 .build());
@@ -137,7 +135,9 @@ public final class Restore {
                 .setBackup(backup.getDigest())
                 .setSource(source.substring(Math.max(0, source.length() - MAX_SOURCE_LENGTH)))
                 .setExpectedVersion(expectedVersion)
-                .setSkippedVersionCount(skippedVersionCount);
+                .setSkippedVersionCount(skippedVersionCount)
+                .setRestoreId(restoreId)
+                .setRepository(backup.getKnownRepository());
         if (stage != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
             begin.getBeginRestoreBuilder().setStage(stage);
         }
@@ -149,7 +149,9 @@ public final class Restore {
         try (ShardfenceClient scanner = client.connectForRestore(token)) {
             if (KeyCounter.hasMoreKeysThan(scanner, 0)) {
                 Command.Builder abandon = Command.newBuilder().setId(runId + "-abandon");
-                abandon.getAbandonRestoreBuilder().setVersion(token);
+                abandon.getAbandonRestoreBuilder()
+                        .setVersion(token)
+                        .setMode(AbandonMode.ABANDON_MODE_SERVE_LOADED_ROWS);
                 requireLaterStep(admin.executeCommand(abandon.build()).getOutcome());
                 throw createNotEmptyFailure();
             }

@@ -1,6 +1,7 @@
 package io.shardfence.api.backup;
 
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.protocol.wire.KnownRepository;
 import java.io.IOException;
 
 /** A backup that {@link Restore} can load. */
@@ -13,9 +14,14 @@ public interface RestoreSource {
 
     /**
      * Protects the backup from deletion, before the cluster is fenced. {@code resuming} says that the cluster has an
-     * unfinished restore of this backup.
+     * unfinished restore of this backup, whose id is {@code restoreId}.
      */
-    default void pinBackup(boolean resuming) throws IOException {}
+    default void pinBackup(long restoreId, boolean resuming) throws IOException {}
+
+    /** Returns the repository that the cluster is to expect at its later backups, or the default instance. */
+    default KnownRepository getKnownRepository() {
+        return KnownRepository.getDefaultInstance();
+    }
 
     /** Writes every row into a cluster that has none but rows of this backup. It may overwrite those. */
     void loadRows(ShardfenceClient loader, long restoreToken) throws IOException, InterruptedException;

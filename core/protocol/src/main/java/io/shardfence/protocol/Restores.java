@@ -6,7 +6,7 @@ import io.shardfence.protocol.wire.RestoreState;
 /** What coordinators and clients agree on about a restore. */
 public final class Restores {
     public static final String UNFINISHED_REASON = "a restore is running or was interrupted, so rows are missing; wait"
-            + " for it, resume it with the same `shardfence restore`, or give it up with `shardfence restore --abandon`";
+            + " for it, resume it with the same `shardfence restore`, or delete its rows with `shardfence restore --discard`";
 
     private Restores() {}
 

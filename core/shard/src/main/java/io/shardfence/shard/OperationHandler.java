@@ -349,7 +349,8 @@ final class OperationHandler {
             sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
         } else if (!checkAccess(pending, row)) {
             server.env().tracer().hitProbe(ShardProbe.READ_BLOCKED_AFTER_READ_INDEX);
-        } else if (!state.isCurrentRestoreToken(pending.operation().getRestoreToken())) {
+        } else if (!state.isCurrentRestoreToken(pending.operation().getRestoreToken())
+                && !state.servesLoadedRows(pending.operation().getRestoreToken())) {
             sendResult(pending, ResultCode.RESULT_CODE_RESTORE_FENCE);
         } else {
             return true;
@@ -374,6 +375,9 @@ final class OperationHandler {
             return;
         } else if (lacksValue) {
             scheduleRead(pending);
+            return;
+        } else if (value == null && state.servesLoadedRows(pending.operation().getRestoreToken())) {
+            sendResult(pending, ResultCode.RESULT_CODE_RESTORE_FENCE);
             return;
         }
         Result.Builder result =

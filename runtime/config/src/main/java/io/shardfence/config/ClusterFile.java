@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentialsDirectory absolute or relative to {@code path}; null in a cluster without TLS
  * @param leavingNames the members of {@code nodes} that were removed or replaced. They stay listed, because they must
  *     be able to restart until their replicas have moved.
+ * @param allowedRepositories null if the file has no such list
  */
 public record ClusterFile(
         Path path,
@@ -26,7 +28,8 @@ public record ClusterFile(
         @Nullable String credentialsDirectory,
         List<NodeEntry> nodes,
         List<String> leavingNames,
-        List<InitialShard> shards) {
+        List<InitialShard> shards,
+        @Nullable AllowedRepositories allowedRepositories) {
     public static final int MAX_FILE_BYTES = 8 << 20;
 
     static final int FORMAT_VERSION = 1;
@@ -105,6 +108,11 @@ public record ClusterFile(
         return path.resolveSibling(node.dataDirectory()).normalize();
     }
 
+    /** Returns why the servers must not use a repository. See {@link AllowedRepositories#findRefusal}. */
+    public Optional<String> findRepositoryRefusal(String location, String endpoint) {
+        return allowedRepositories == null ? Optional.empty() : allowedRepositories.findRefusal(location, endpoint);
+    }
+
     /** Returns null if the cluster uses neither TLS nor tokens. */
     public @Nullable Credentials getCredentials() {
         return credentialsDirectory == null ? null : new Credentials(path.resolveSibling(credentialsDirectory));
@@ -171,6 +179,7 @@ public record ClusterFile(
                 credentialsDirectory,
                 newNodes,
                 newLeavingNames,
-                newShards);
+                newShards,
+                allowedRepositories);
     }
 }

@@ -132,7 +132,8 @@ public final class ClusterFileBuilder {
                 credentialsDirectory,
                 nodes,
                 List.of(),
-                shards);
+                shards,
+                null);
     }
 
     private void validateCounts(int serverCount) {

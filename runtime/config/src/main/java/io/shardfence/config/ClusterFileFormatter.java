@@ -22,6 +22,11 @@ final class ClusterFileFormatter {
                     .append(formatScalar(file.credentialsDirectory()))
                     .append('\n');
         }
+        if (file.allowedRepositories() != null) {
+            text.append("allowed_repositories: ")
+                    .append(formatNames(file.allowedRepositories().entries()))
+                    .append('\n');
+        }
         text.append("nodes:\n");
         for (NodeEntry node : file.nodes()) {
             text.append("  - {").append(formatNode(node)).append("}\n");

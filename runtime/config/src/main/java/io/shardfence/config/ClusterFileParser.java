@@ -24,6 +24,7 @@ final class ClusterFileParser {
             "log_store",
             "nodes",
             "leaving",
+            "allowed_repositories",
             "chunks",
             "max_concurrent_moves",
             "stopped",
@@ -114,7 +115,10 @@ final class ClusterFileParser {
                         : null,
                 nodes,
                 root.hasField("leaving") ? readNames(root.getField("leaving")) : List.of(),
-                readShards(root.getField("shards"), index));
+                readShards(root.getField("shards"), index),
+                root.hasField("allowed_repositories")
+                        ? new AllowedRepositories(readNames(root.getField("allowed_repositories")))
+                        : null);
     }
 
     private static List<NodeEntry> readNodes(YamlValue list, NodeIndex index) {

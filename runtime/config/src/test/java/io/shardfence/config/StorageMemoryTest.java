@@ -42,7 +42,8 @@ class StorageMemoryTest {
                 null,
                 List.of(coordinator, server),
                 List.of(),
-                List.of(new InitialShard(List.of("s"), 1)));
+                List.of(new InitialShard(List.of("s"), 1)),
+                null);
 
         assertThat(StorageMemory.computeBudgetBytes(file, server, totalMib << 20, MAX_HEAP_BYTES))
                 .isEqualTo(expectedServerMib << 20);

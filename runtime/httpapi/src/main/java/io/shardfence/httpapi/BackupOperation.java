@@ -5,11 +5,13 @@ import java.util.Locale;
 
 /** The routes that run a backup command on the node that receives the request. A field is named after its option. */
 public enum BackupOperation {
-    BACKUP("/v1/backups", "repository", "full hold max_pause_ms"),
+    BACKUP("/v1/backups", "repository", "full hold max_pause_ms new_repository unencrypted"),
     BACKUP_LIST("/v1/backups/list", "repository", ""),
     BACKUP_PRUNE("/v1/backups/prune", "repository keep", ""),
     VERIFY("/v1/backups/verify", "repository", "backup quick"),
-    RESTORE("/v1/restore", "repository", "backup"),
+    RESTORE("/v1/restore", "repository", "backup unpinned"),
+    RESTORE_DISCARD("/v1/restore/discard", "", "repository"),
+
     EXPORT("/v1/export", "file", "repository backup key key_base64 range"),
     IMPORT("/v1/import", "file", "overwrite");
 
@@ -31,9 +33,9 @@ public enum BackupOperation {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Returns the command, and its subcommand if it has one. */
+    /** Returns the command, and the subcommand or option that selects the operation. */
     public List<String> getCommand() {
-        return List.of(getOperationId().split("_"));
+        return List.of(getOperationId().replace("restore_", "restore_--").split("_"));
     }
 
     public List<String> getRequiredFields() {
@@ -41,6 +43,6 @@ public enum BackupOperation {
     }
 
     public List<String> getFields() {
-        return List.of((requiredFields + " " + optionalFields).split(" "));
+        return List.of((requiredFields + " " + optionalFields).split(" +"));
     }
 }

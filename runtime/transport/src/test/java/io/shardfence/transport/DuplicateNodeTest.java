@@ -164,7 +164,8 @@ class DuplicateNodeTest extends PeerFixture {
                 null,
                 moved.nodes(),
                 file.leavingNames(),
-                file.shards());
+                file.shards(),
+                null);
     }
 
     /** Another node listens at the address that the result has for node 2. */

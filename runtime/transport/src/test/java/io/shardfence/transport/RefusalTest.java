@@ -251,7 +251,8 @@ class RefusalTest extends PeerFixture {
                 credentialsDirectory,
                 file.nodes(),
                 file.leavingNames(),
-                file.shards());
+                file.shards(),
+                null);
     }
 
     private static void copyFile(Path source, Path target) throws IOException {

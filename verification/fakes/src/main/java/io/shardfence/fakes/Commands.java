@@ -1,5 +1,6 @@
 package io.shardfence.fakes;
 
+import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.BeginRestoreCommand;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
@@ -112,7 +113,9 @@ public final class Commands {
     public static Command createRestoreAbandon(String id, long version) {
         return Command.newBuilder()
                 .setId(id)
-                .setAbandonRestore(EndRestoreCommand.newBuilder().setVersion(version))
+                .setAbandonRestore(EndRestoreCommand.newBuilder()
+                        .setVersion(version)
+                        .setMode(AbandonMode.ABANDON_MODE_ACCEPT_DATA_LOSS))
                 .build();
     }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -96,7 +97,9 @@ class ClientInputTest {
         RestoreRecord restore = simulation.readStatus().getRestore();
         if (Restores.isUnfinished(restore)) {
             Command.Builder command = Command.newBuilder().setId("abandon");
-            command.getAbandonRestoreBuilder().setVersion(restore.getVersion());
+            command.getAbandonRestoreBuilder()
+                    .setVersion(restore.getVersion())
+                    .setMode(AbandonMode.ABANDON_MODE_ACCEPT_DATA_LOSS);
             simulation.requireOutcome(command.build(), OutcomeStatus.OUTCOME_STATUS_OK);
         }
     }

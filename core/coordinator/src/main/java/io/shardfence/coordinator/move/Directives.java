@@ -26,6 +26,7 @@ final class Directives {
                         .listDecisions(context.reports().getReport(shard).getDecision()))
                 .setCoordinatorNode(context.env().nodeId())
                 .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
+                .setServesLoadedRows(context.state().restores.getRecord().getServesLoadedRows())
                 .setScrubRequestCount(context.state().getScrubRequestCount())
                 .setChunkCount(topology.getChunkCount())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());

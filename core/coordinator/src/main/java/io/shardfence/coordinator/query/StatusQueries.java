@@ -75,6 +75,7 @@ public record StatusQueries(
                         .setNode(getNodeName(node))
                         .setOffsetMs(offsetUs / 1_000));
         state.backups.findLastBackup().ifPresent(status::setLastBackup);
+        status.addAllRepositories(state.backups.listRepositories());
         return status;
     }
 

@@ -3,10 +3,12 @@ package io.shardfence.coordinator.request;
 import io.shardfence.coordinator.context.DailySchedule;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
+import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ReshardCommand;
@@ -75,6 +77,7 @@ final class CommandValidator {
             case CHANGE_NODE -> checkNodeChange(command.getChangeNode());
             case RECORD_BACKUP -> {
                 checkName("backup", command.getRecordBackup().getBackup());
+                checkRepository(command.getRecordBackup().getRepository());
                 problems.checkCondition(command.getRecordBackup().getEventValue() > 0, "event is required");
                 problems.checkCondition(
                         command.getRecordBackup().getEvent() != BackupEvent.UNRECOGNIZED, "event is unknown");
@@ -90,6 +93,7 @@ final class CommandValidator {
             case BEGIN_RESTORE -> {
                 checkName("backup", command.getBeginRestore().getBackup());
                 checkText("source", command.getBeginRestore().getSource());
+                checkRepository(command.getBeginRestore().getRepository());
                 problems.checkRange(
                         "skipped_version_count",
                         command.getBeginRestore().getSkippedVersionCount(),
@@ -100,7 +104,12 @@ final class CommandValidator {
             }
             case BEGIN_BACKUP_OPERATION ->
                 checkText("id", command.getBeginBackupOperation().getId());
-            case ABANDON_RESTORE, STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION -> {}
+            case ABANDON_RESTORE ->
+                problems.checkCondition(
+                        command.getAbandonRestore().getMode() != AbandonMode.UNRECOGNIZED
+                                && command.getAbandonRestore().getMode() != AbandonMode.ABANDON_MODE_UNSPECIFIED,
+                        "mode must be serve_loaded_rows, accept_data_loss or discarded");
+            case STEP_DOWN, TRUST_DISKS, END_BACKUP_OPERATION -> {}
             case FINISH_RESTORE ->
                 checkOptionalName("backup", command.getFinishRestore().getBackup());
             case KIND_NOT_SET -> problems.checkCondition(false, "the command has no kind that this version knows");
@@ -124,6 +133,11 @@ final class CommandValidator {
 
     void checkText(String field, String text) {
         problems.checkRange("the length of " + field, text.length(), 0, MAX_TEXT_LENGTH);
+    }
+
+    private void checkRepository(KnownRepository repository) {
+        checkText("repository.location", repository.getLocation());
+        checkText("repository.repository_id", repository.getRepositoryId());
     }
 
     private void checkShard(String field, int shard) {

@@ -5,14 +5,21 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.FinishedBackup;
+import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.RowVersioning;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
-/** The row version, which every directive carries, and the finished backup with the latest cut. See journal/decisions/row-versions.md. */
+/** The row version, which every directive carries, the finished backup with the latest cut, and the repositories in use. See journal/decisions/row-versions.md. */
 public final class BackupActions {
+    /** Every status lists them. A location that is used each night is never the least recently used of this many. */
+    static final int MAX_REPOSITORY_COUNT = 32;
+
     private final StateContext context;
+    private final List<KnownRepository> repositories;
     private RowVersioning rowVersioning;
     private FinishedBackup lastBackup;
 
@@ -20,6 +27,7 @@ public final class BackupActions {
         this.context = context;
         rowVersioning = checkpoint.getRowVersioning();
         lastBackup = checkpoint.getLastBackup();
+        repositories = new ArrayList<>(checkpoint.getRepositoriesList());
     }
 
     public RowVersioning getRowVersioning() {
@@ -30,12 +38,30 @@ public final class BackupActions {
         return Optional.of(lastBackup).filter(backup -> !backup.getBackup().isEmpty());
     }
 
+    /** Returns the least recently used first. */
+    public List<KnownRepository> listRepositories() {
+        return List.copyOf(repositories);
+    }
+
+    /** Replaces the record of that location. The default instance changes nothing. */
+    void recordRepository(KnownRepository repository) {
+        if (repository.getLocation().isEmpty()) {
+            return;
+        }
+        repositories.removeIf(known -> known.getLocation().equals(repository.getLocation()));
+        repositories.add(repository);
+        if (repositories.size() > MAX_REPOSITORY_COUNT) {
+            repositories.remove(0);
+        }
+    }
+
     void saveCheckpoint(CoordinatorCheckpoint.Builder checkpoint) {
-        checkpoint.setRowVersioning(rowVersioning).setLastBackup(lastBackup);
+        checkpoint.setRowVersioning(rowVersioning).setLastBackup(lastBackup).addAllRepositories(repositories);
     }
 
     Outcome recordBackup(RecordBackupCommand command, ByteString newMarker) {
         if (command.getEvent() == BackupEvent.BACKUP_EVENT_BEGIN) {
+            recordRepository(command.getRepository());
             rowVersioning = RowVersioning.newBuilder()
                     .setVersion(rowVersioning.getVersion() + 1)
                     .setMarker(rowVersioning.getVersion() == 0 ? newMarker : rowVersioning.getMarker())

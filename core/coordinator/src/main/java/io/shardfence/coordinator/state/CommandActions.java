@@ -10,7 +10,6 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.RestoreState;
 import io.shardfence.protocol.wire.StartCommand;
 import java.util.EnumSet;
 import java.util.List;
@@ -217,8 +216,7 @@ public final class CommandActions {
                 state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
             case BEGIN_RESTORE -> state.restores.beginRestore(command);
             case FINISH_RESTORE -> state.restores.finishRestore(command);
-            case ABANDON_RESTORE ->
-                state.restores.endRestore(command, command.getAbandonRestore(), RestoreState.RESTORE_STATE_ABANDONED);
+            case ABANDON_RESTORE -> state.restores.abandonRestore(command);
             case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());
             case START_SCRUB -> state.startScrub();
             case BEGIN_BACKUP_OPERATION ->

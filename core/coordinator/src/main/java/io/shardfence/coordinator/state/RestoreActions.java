@@ -39,7 +39,7 @@ public final class RestoreActions {
         }
         if (isUnfinished() && !begin.getBackup().equals(record.getBackup())) {
             return Outcomes.createRejected("the restore of another backup, " + record.getSource()
-                    + ", is unfinished; resume it with that backup, or run `shardfence restore --abandon`");
+                    + ", is unfinished; resume it with that backup, or run `shardfence restore --discard`");
         }
         // Rows of a moving chunk cannot be loaded in batches.
         state.moves.abortMoves(copy -> copy.getJob().isEmpty());
@@ -50,6 +50,10 @@ public final class RestoreActions {
         if (begin.getStage() != RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
             begun.setStageValue(begin.getStageValue());
         }
+        if (begin.getRestoreId() != 0) {
+            begun.setRestoreId(begin.getRestoreId());
+        }
+        state.backups.recordRepository(begin.getRepository());
         return changeRecord(command, begun, begin.getSkippedVersionCount());
     }
 
@@ -66,16 +70,34 @@ public final class RestoreActions {
                 return Outcomes.createOk().build();
             }
         }
-        return endRestore(command, finish, RestoreState.RESTORE_STATE_FINISHED);
+        return endRestore(command, finish, createEndedRecord(RestoreState.RESTORE_STATE_FINISHED));
     }
 
-    Outcome endRestore(Command command, EndRestoreCommand end, RestoreState finalState) {
+    Outcome abandonRestore(Command command) {
+        EndRestoreCommand abandon = command.getAbandonRestore();
+        RestoreRecord.Builder changed = switch (abandon.getMode()) {
+            case ABANDON_MODE_DISCARDED -> createEndedRecord(RestoreState.RESTORE_STATE_DISCARDED);
+            case ABANDON_MODE_ACCEPT_DATA_LOSS, ABANDON_MODE_UNSPECIFIED ->
+                createEndedRecord(RestoreState.RESTORE_STATE_ABANDONED);
+            case ABANDON_MODE_SERVE_LOADED_ROWS, UNRECOGNIZED ->
+                record.getStage() == RestoreStage.RESTORE_STAGE_CHECKING
+                        ? createEndedRecord(RestoreState.RESTORE_STATE_ABANDONED)
+                        : record.toBuilder().setServesLoadedRows(true);
+        };
+        return endRestore(command, abandon, changed);
+    }
+
+    private RestoreRecord.Builder createEndedRecord(RestoreState finalState) {
+        return record.toBuilder().setState(finalState).clearServesLoadedRows();
+    }
+
+    private Outcome endRestore(Command command, EndRestoreCommand end, RestoreRecord.Builder changed) {
         if (!isUnfinished()) {
             return Outcomes.createRejected("no restore is unfinished");
         }
         return end.getVersion() != record.getVersion()
                 ? rejectVersion(end.getVersion())
-                : changeRecord(command, record.toBuilder().setState(finalState), 0);
+                : changeRecord(command, changed, 0);
     }
 
     private Outcome changeRecord(Command command, RestoreRecord.Builder changed, int skippedVersionCount) {

@@ -23,6 +23,31 @@ class BackupActionsTest {
         assertThat(getLastBackupId()).isEqualTo("present");
     }
 
+    @Test
+    void repositoryInRegularUseIsNeverEvicted() {
+        beginBackup("first", "/nightly");
+        for (int night = 0; night < 2 * BackupActions.MAX_REPOSITORY_COUNT; night++) {
+            beginBackup("once-" + night, "/dated/" + night);
+            assertThat(script.state.backups.listRepositories())
+                    .filteredOn(known -> known.getLocation().equals("/nightly"))
+                    .hasSize(1);
+            beginBackup("nightly-" + night, "/nightly");
+        }
+
+        assertThat(script.state.backups.listRepositories()).hasSize(BackupActions.MAX_REPOSITORY_COUNT);
+    }
+
+    private void beginBackup(String backupId, String location) {
+        Command.Builder begin = Command.newBuilder().setId(backupId);
+        begin.getRecordBackupBuilder()
+                .setBackup(backupId)
+                .setEvent(BackupEvent.BACKUP_EVENT_BEGIN)
+                .getRepositoryBuilder()
+                .setLocation(location)
+                .setRepositoryId(backupId);
+        assertThat(script.runForStatus(begin.build())).isEqualTo(OUTCOME_STATUS_OK);
+    }
+
     private void finishBackup(String backupId, long cutTimeUs) {
         Command.Builder finish = Command.newBuilder().setId(backupId);
         finish.getRecordBackupBuilder()

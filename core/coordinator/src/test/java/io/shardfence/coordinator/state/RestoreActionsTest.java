@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.StateScript;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AbandonMode;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,26 @@ class RestoreActionsTest {
         assertThat(runFinish("backup", 4)).isEqualTo(OUTCOME_STATUS_OK);
         assertThat(getToken()).as("a replay does not end the later restore").isEqualTo(4);
         assertThat(runFinish("other-backup", 4)).isEqualTo(OutcomeStatus.OUTCOME_STATUS_ID_CONFLICT);
+    }
+
+    @Test
+    void abandonKeepsTheFenceUnlessItsEntryIsOfAnEarlierRelease() {
+        script.runCommand(createRestoreBegin("begin", "backup", 0));
+
+        runAbandon(1, AbandonMode.ABANDON_MODE_SERVE_LOADED_ROWS);
+        script.restoreFromCheckpoint();
+        assertThat(getToken()).isEqualTo(2);
+        assertThat(script.state.restores.getRecord().getServesLoadedRows()).isTrue();
+
+        runAbandon(2, AbandonMode.ABANDON_MODE_UNSPECIFIED);
+        assertThat(getToken()).isZero();
+        assertThat(script.state.restores.getRecord().getServesLoadedRows()).isFalse();
+    }
+
+    private void runAbandon(long version, AbandonMode mode) {
+        Command.Builder abandon = createRestoreAbandon("abandon-" + version, version).toBuilder();
+        abandon.getAbandonRestoreBuilder().setMode(mode);
+        assertThat(script.runForStatus(abandon.build())).isEqualTo(OUTCOME_STATUS_OK);
     }
 
     private OutcomeStatus runFinish(String backup, long version) {

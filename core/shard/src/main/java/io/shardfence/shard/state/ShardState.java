@@ -223,6 +223,11 @@ public final class ShardState {
         return sessionFloors.getMinEpoch();
     }
 
+    /** Returns whether a read with {@code restoreToken} passes the restore fence if it finds its row. */
+    public boolean servesLoadedRows(long restoreToken) {
+        return restoreToken == 0 && fence.getServesLoadedRows();
+    }
+
     /** The restore fence: an unfinished restore excludes everyone else, and one that has ended is excluded itself. */
     public boolean isCurrentRestoreToken(long restoreToken) {
         return restoreToken == fence.getRestoreToken();

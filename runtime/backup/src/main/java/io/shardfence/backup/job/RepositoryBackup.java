@@ -205,7 +205,7 @@ public final class RepositoryBackup {
             // A prune has deleted the base, perhaps without seeing that this backup needs it.
             return beginBackup(id, full);
         }
-        Failures.requireOk(BackupEvents.recordEvent(admin, id, BackupEvent.BACKUP_EVENT_BEGIN, 0));
+        Failures.requireOk(BackupEvents.recordBegin(admin, id, BackupDestination.describeRepository(repository)));
         return pending;
     }
 

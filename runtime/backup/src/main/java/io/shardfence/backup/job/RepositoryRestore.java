@@ -12,15 +12,13 @@ import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.backup.repository.BackupReader;
 import io.shardfence.backup.repository.FileCheck;
 import io.shardfence.backup.repository.Repository;
-import io.shardfence.backup.repository.RestorePin;
-import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.KnownRepository;
 import io.shardfence.protocol.wire.LoadSlice;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.StatusReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
@@ -41,8 +39,9 @@ public final class RepositoryRestore implements RestoreSource {
     private final BackupManifest manifest;
     private final BackupReader reader;
     private final Duration timeout;
-    private final RestorePin pin;
-    private final Consumer<String> warnings;
+    private final RestorePins pins;
+    private final boolean acceptsUnpinned;
+    private final KnownRepository knownRepository;
     private final ProgressNotices notices;
     private final RowCounter counter = new RowCounter();
 
@@ -52,6 +51,7 @@ public final class RepositoryRestore implements RestoreSource {
             Repository repository,
             BackupManifest manifest,
             Duration timeout,
+            boolean acceptsUnpinned,
             Consumer<String> notices)
             throws IOException, InterruptedException {
         this.admin = admin;
@@ -61,55 +61,36 @@ public final class RepositoryRestore implements RestoreSource {
         this.notices = new ProgressNotices(notices);
         FileCheck.checkLayers(repository, manifest.getLayersList());
         reader = new BackupReader(repository, manifest);
-        pin = new RestorePin(
-                manifest.getBackupId(),
-                admin.getCurrentTopology().getHistoryId(),
-                admin.getBriefStatus().getClusterId());
-        warnings = notices;
+        pins = new RestorePins(admin, repository, notices);
+        this.acceptsUnpinned = acceptsUnpinned;
+        knownRepository = admin.getBriefStatus().getClusterId().equals(repository.getClusterId())
+                ? BackupDestination.describeRepository(repository)
+                : KnownRepository.getDefaultInstance();
     }
 
     /** As {@link Restore#restoreBackup}. The backup stays pinned unless the cluster is known not to need it any longer. */
     public Restore.Result restoreBackup(ShardfenceClient client, String id) throws IOException, InterruptedException {
         try {
             Restore.Result result = Restore.restoreBackup(admin, client, this, id);
-            deletePinIfUnneeded();
+            pins.deleteUnneededPins();
             return result;
         } catch (AdminException e) {
             // After a retryable failure, the restore may still begin.
             if (e.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_RETRYABLE) {
-                deletePinIfUnneeded();
+                pins.deleteUnneededPins();
             }
             throw e;
         }
     }
 
     @Override
-    public void pinBackup(boolean resuming) {
-        try {
-            if (!pin.writeFile(repository, manifest) && !resuming) {
-                throw Failures.createRejected("a prune has just deleted backup " + pin.backupId());
-            }
-        } catch (IOException e) {
-            // A read-only or full repository must not prevent a restore.
-            warnings.accept("warning: cannot pin backup " + pin.backupId()
-                    + ", so suspend `backup prune` until the restore has ended: " + e.getMessage());
-        }
+    public void pinBackup(long restoreId, boolean resuming) {
+        pins.pinBackup(manifest, restoreId, resuming, acceptsUnpinned);
     }
 
-    private void deletePinIfUnneeded() {
-        try {
-            if (pin.findManifest(repository).isPresent() && !isRestoring(admin.getStatus(), pin.backupId())) {
-                pin.deleteFile(repository);
-            }
-        } catch (IOException | AdminException e) {
-            warnings.accept("warning: backup " + pin.backupId()
-                    + " may still be pinned, which `backup prune` will report: " + e.getMessage());
-        }
-    }
-
-    private static boolean isRestoring(StatusReply status, String backupId) {
-        return Restores.isUnfinished(status.getRestore())
-                && status.getRestore().getBackup().equals(backupId);
+    @Override
+    public KnownRepository getKnownRepository() {
+        return knownRepository;
     }
 
     @Override

@@ -66,8 +66,10 @@ final class ServerProbes {
             });
         }
         if (!refusals.isEmpty()) {
-            throw Failures.createRejected("this command and some servers see different repositories at "
-                    + probe.getRepository().getLocation() + "; is a mount missing? " + String.join("; ", refusals));
+            throw Failures.createRejected(
+                    "some servers must not use " + probe.getRepository().getLocation()
+                            + ", or they and this command see different repositories there, as with a missing mount: "
+                            + String.join("; ", refusals));
         }
         probes.forEach((node, work) -> {
             String reason = node.getName() + " did not open the repository within " + timeout.toMillis() + " ms";

@@ -19,7 +19,9 @@ import io.shardfence.protocol.wire.RepositoryAccess;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WorkProgress;
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -105,15 +107,16 @@ public final class ServerWorkers implements BackupWorkers {
 
     @Override
     public Scheduler.Cancellable startProbe(ProbeRepository probe, Consumer<WorkProgress> listener) {
-        return startTask(probeThreads, listener, reporter -> runProbe(probe));
+        return startTask(probeThreads, probe.getRepository(), listener, reporter -> runProbe(probe));
     }
 
     private Scheduler.Cancellable startWork(RepositoryAccess access, Consumer<WorkProgress> listener, Work work) {
-        return startTask(threads, listener, reporter -> runWork(access, work, reporter));
+        return startTask(threads, access, listener, reporter -> runWork(access, work, reporter));
     }
 
     private Scheduler.Cancellable startTask(
             ExecutorService executor,
+            RepositoryAccess access,
             Consumer<WorkProgress> listener,
             Function<Consumer<WorkProgress.Builder>, WorkProgress.Builder> task) {
         AtomicBoolean cancelled = new AtomicBoolean();
@@ -125,7 +128,8 @@ public final class ServerWorkers implements BackupWorkers {
                 listener.accept(progress.build());
             }
         });
-        Future<?> future = executor.submit(() -> reporter.accept(task.apply(reporter)));
+        Future<?> future =
+                executor.submit(() -> reporter.accept(findRefusal(access).orElseGet(() -> task.apply(reporter))));
         return () -> {
             cancelled.set(true);
             // An interrupt closes the thread's file, which waits for the repository.
@@ -139,6 +143,18 @@ public final class ServerWorkers implements BackupWorkers {
         thread.setDaemon(true);
         thread.setPriority(Thread.MIN_PRIORITY);
         return thread;
+    }
+
+    /** Reads the cluster file again, so that a change of its list needs no restart. */
+    private Optional<WorkProgress.Builder> findRefusal(RepositoryAccess access) {
+        try {
+            return clusterFile
+                    .reloadFile()
+                    .findRepositoryRefusal(access.getLocation(), access.getS3Endpoint())
+                    .map(reason -> WorkProgress.newBuilder().setFailure(reason).setRejected(true));
+        } catch (InvalidPathException e) {
+            return Optional.of(createFailure(e));
+        }
     }
 
     private static WorkProgress.Builder runProbe(ProbeRepository probe) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -83,12 +84,42 @@ public final class Catalog {
                                 + (backupId == null ? "" : " " + backupId)));
     }
 
+    /**
+     * Returns the newest backup, for a restore or an export that names none. Throws {@code rejected}, with the choices, if the
+     * repository has several histories, because the newest backup may then lack the rows of another. Empty if there is no backup.
+     */
+    public Optional<String> selectDefaultBackupId() throws IOException {
+        List<String> newestIds = Histories.groupBackups(listContents()).stream()
+                .map(ids -> ids.get(ids.size() - 1))
+                .toList();
+        if (newestIds.size() <= 1) {
+            return newestIds.stream().findFirst();
+        }
+        List<String> choices = new ArrayList<>();
+        for (String id : newestIds) {
+            choices.add("--backup " + id + " (" + describeBackup(id) + ")");
+        }
+        throw Failures.createRejected(
+                "the newest backup may lack rows of earlier ones, because the cluster was recreated, restored or rolled back in between; choose the last backup of one history: "
+                        + String.join(", or ", choices));
+    }
+
+    private String describeBackup(String backupId) throws IOException {
+        try {
+            BackupManifest manifest = readManifest(backupId);
+            return "taken " + Instant.ofEpochSecond(manifest.getTimeUs() / 1_000_000) + ", "
+                    + manifest.getTotalByteCount() + " bytes of files";
+        } catch (AdminException e) {
+            return e.getOutcome().getReason();
+        }
+    }
+
     /** As {@link #readManifest}, but it also finds the copy in a {@link RestorePin}. */
     public BackupManifest readManifestForRestore(@Nullable String backupId) throws IOException {
         try {
             return readManifest(backupId);
         } catch (AdminException e) {
-            for (RestorePin pin : listContents().pins()) {
+            for (RestorePin pin : listPins()) {
                 Optional<BackupManifest> copy =
                         pin.backupId().equals(backupId) ? pin.findManifest(repository) : Optional.empty();
                 if (copy.isPresent()) {
@@ -143,6 +174,11 @@ public final class Catalog {
 
     private Stream<String> listPendingAndFinishedIds() throws IOException {
         return Stream.concat(listPendingIds().stream(), listBackupIds().stream());
+    }
+
+    public List<RestorePin> listPins() throws IOException {
+        return RestorePin.parseNames(
+                repository.store.listDirectories(List.of(RestorePin.DIRECTORY)).get(0));
     }
 
     public List<String> listPendingIds() throws IOException {

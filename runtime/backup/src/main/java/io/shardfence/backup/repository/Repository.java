@@ -46,6 +46,14 @@ public final class Repository implements AutoCloseable {
         return openOrCreate(ObjectStore.open(access), access, clusterId);
     }
 
+    /** Returns the id of the repository at the location, if there is one. It needs no key, and creates nothing. */
+    public static Optional<String> findRepositoryId(RepositoryAccess access) throws IOException {
+        try (ObjectStore store = ObjectStore.open(access)) {
+            return Optional.ofNullable(store.readRange(HEADER_FILE, 0, MAX_RECORD_BYTES))
+                    .map(blob -> decodeHeader(blob).getRepositoryId());
+        }
+    }
+
     /** Returns whether the location has any backup, of whichever repository. */
     public static boolean hasAnyBackup(RepositoryAccess access) throws IOException {
         try (ObjectStore store = ObjectStore.open(access)) {
@@ -64,8 +72,7 @@ public final class Repository implements AutoCloseable {
                 throw Failures.createRejected(access.getLocation() + " is not a backup repository: its file '"
                         + HEADER_FILE + "' is missing");
             }
-            RepositoryHeader header =
-                    Protos.parse(RepositoryHeader.parser(), HEADER_CODEC.decodeBlob(blob.clone(), HEADER_FILE, 0));
+            RepositoryHeader header = decodeHeader(blob);
             return new Repository(
                     new CheckedStore(store, access.getLocation(), blob), checkAccess(access, header), header);
         } catch (IOException | RuntimeException e) {
@@ -142,6 +149,10 @@ public final class Repository implements AutoCloseable {
 
     private <T> Optional<T> decodeRecord(byte @Nullable [] blob, String file, Parser<T> parser) {
         return Optional.ofNullable(blob).map(bytes -> Protos.parse(parser, codec.decodeBlob(bytes, file, 0)));
+    }
+
+    private static RepositoryHeader decodeHeader(byte[] blob) {
+        return Protos.parse(RepositoryHeader.parser(), HEADER_CODEC.decodeBlob(blob.clone(), HEADER_FILE, 0));
     }
 
     private static boolean hasAnyBackup(ObjectStore store) throws IOException {

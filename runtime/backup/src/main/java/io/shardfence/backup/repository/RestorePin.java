@@ -4,6 +4,7 @@ import io.shardfence.protocol.wire.BackupManifest;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -11,11 +12,12 @@ import java.util.regex.Pattern;
  * A file that protects a backup from prunes while the cluster {@code clusterId} restores it. It holds a copy of the manifest,
  * which a prune that began earlier may still delete. See journal/bugs/nights-4.md.
  *
- * @param creationId tells apart the clusters that were created from one file
+ * @param historyId of the cluster, so that a clone which resumes a restore has a pin of its own
+ * @param restoreId random for each restore, or 0 if release 0.6.2 or an earlier one began it
  */
-public record RestorePin(String backupId, long creationId, String clusterId) {
+public record RestorePin(String backupId, long historyId, String clusterId, long restoreId) {
     static final String DIRECTORY = "restores";
-    private static final Pattern FILE_NAME = Pattern.compile("([^.]+)\\.([0-9a-f]{16})\\.(.*)");
+    private static final Pattern FILE_NAME = Pattern.compile("([^.]+)\\.([0-9a-f]{16})\\.([^~]*)(?:~([0-9a-f]{16}))?");
 
     public RestorePin {
         Catalog.checkId(backupId);
@@ -25,7 +27,11 @@ public record RestorePin(String backupId, long creationId, String clusterId) {
         return fileNames.stream()
                 .map(FILE_NAME::matcher)
                 .filter(name -> name.matches() && Catalog.isId(name.group(1)))
-                .map(name -> new RestorePin(name.group(1), HexFormat.fromHexDigitsToLong(name.group(2)), name.group(3)))
+                .map(name -> new RestorePin(
+                        name.group(1),
+                        HexFormat.fromHexDigitsToLong(name.group(2)),
+                        name.group(3),
+                        HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(name.group(4), "0"))))
                 .toList();
     }
 
@@ -44,6 +50,7 @@ public record RestorePin(String backupId, long creationId, String clusterId) {
     }
 
     private String getFileName() {
-        return DIRECTORY + "/" + backupId + "." + HexFormat.of().toHexDigits(creationId) + "." + clusterId;
+        return DIRECTORY + "/" + backupId + "." + HexFormat.of().toHexDigits(historyId) + "." + clusterId
+                + (restoreId == 0 ? "" : "~" + HexFormat.of().toHexDigits(restoreId));
     }
 }

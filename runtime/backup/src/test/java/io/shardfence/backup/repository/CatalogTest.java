@@ -132,7 +132,8 @@ class CatalogTest {
     @Test
     void damagedPinOfAKeptBackupOfAnEarlierHistoryBlocksNoPrune() throws Exception {
         String pinnedId = backups.addBackup(true);
-        assertThat(new RestorePin(pinnedId, -1, "target.1").writeFile(backups.repository, catalog.readManifest(null)))
+        assertThat(new RestorePin(pinnedId, -1, "target.1", -2)
+                        .writeFile(backups.repository, catalog.readManifest(null)))
                 .isTrue();
         try (Stream<Path> paths = Files.walk(directory)) {
             flipBit(paths.filter(path -> path.toString().contains("target.1"))
@@ -150,7 +151,7 @@ class CatalogTest {
     @ValueSource(booleans = {false, true})
     void unreadableManifestOfAPinnedBackupKeepsAllOlderFilesAndBlocksNoPrune(boolean onlyThePinHasIt) throws Exception {
         List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
-        RestorePin pin = new RestorePin(ids.get(1), 1, "target");
+        RestorePin pin = new RestorePin(ids.get(1), 1, "target", 0);
         BackupManifest manifest = catalog.readManifest(null);
         assertThat(pin.writeFile(backups.repository, manifest)).isTrue();
         String supersededId = backups.addBackup(true);
@@ -177,7 +178,7 @@ class CatalogTest {
     @Test
     void pruneKeepsAndReportsAPinnedBackupUntilItIsNamed() throws Exception {
         List<String> ids = List.of(backups.addBackup(true), backups.addBackup(false));
-        RestorePin pin = new RestorePin(ids.get(1), -1, "target.1");
+        RestorePin pin = new RestorePin(ids.get(1), -1, "target.1", -2);
         assertThat(pin.writeFile(backups.repository, catalog.readManifest(null)))
                 .isTrue();
         String newestId = backups.addBackup(true);
@@ -197,7 +198,7 @@ class CatalogTest {
             ModelBackups restorer = new ModelBackups(root);
             BackupManifest manifest = restorer.catalog.readManifest(restorer.addBackup(true));
             restorer.addBackup(true);
-            RestorePin pin = new RestorePin(manifest.getBackupId(), 1, "target");
+            RestorePin pin = new RestorePin(manifest.getBackupId(), 1, "target", 0);
             AtomicInteger remainingCallCount = new AtomicInteger(callIndex);
             AtomicBoolean pinned = new AtomicBoolean();
             ObjectStore store = ObjectStore.open(ModelBackups.createAccess(root));
@@ -231,7 +232,7 @@ class CatalogTest {
             Files.setAttribute(directory, "unix:gid", 5678);
         }
 
-        new RestorePin(id, 1, "target").writeFile(backups.repository, catalog.readManifest(id));
+        new RestorePin(id, 1, "target", 0).writeFile(backups.repository, catalog.readManifest(id));
 
         for (String name : List.of("restores", "restores/" + id + ".0000000000000001.target")) {
             assertThat(Files.readAttributes(directory.resolve(name), "unix:uid,gid"))

@@ -5,6 +5,7 @@ import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_RETRYABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.shardfence.config.ClusterFile;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.httpapi.ProtoBinder;
@@ -33,7 +34,7 @@ final class BackupHandlers {
     private static final int MAX_RUNNING_COUNT = 2;
     private static final int MAX_RETAINED_COUNT = 100;
 
-    private final Path clusterFile;
+    private final ClusterFile clusterFile;
     private final Path dataDirectory;
     private final Executor executor;
     private final BackupOperationLog log;
@@ -52,7 +53,7 @@ final class BackupHandlers {
         }
     }
 
-    BackupHandlers(Path clusterFile, Path dataDirectory, Executor executor, BackupOperationLog log) {
+    BackupHandlers(ClusterFile clusterFile, Path dataDirectory, Executor executor, BackupOperationLog log) {
         this.clusterFile = clusterFile;
         this.dataDirectory = dataDirectory;
         this.executor = executor;

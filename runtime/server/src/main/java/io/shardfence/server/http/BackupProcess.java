@@ -2,6 +2,8 @@ package io.shardfence.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shardfence.config.AllowedRepositories;
+import io.shardfence.config.ClusterFile;
 import io.shardfence.httpapi.BackupOperation;
 import io.shardfence.httpapi.HttpApi;
 import io.shardfence.httpapi.InvalidInputException;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -29,7 +32,10 @@ import org.slf4j.LoggerFactory;
  *
  * @param nodeError why this node's environment cannot run the command, although another node's may
  */
-record BackupProcess(List<String> arguments, @Nullable String nodeError) {
+record BackupProcess(
+        List<String> arguments,
+        Optional<String> repository,
+        @Nullable String nodeError) {
     private static final Logger LOG = LoggerFactory.getLogger(BackupProcess.class);
     private static final String DIRECTORY_VARIABLE = "SHARDFENCE_FILE_DIRECTORY";
     private static final Pattern FILE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
@@ -68,13 +74,18 @@ record BackupProcess(List<String> arguments, @Nullable String nodeError) {
             }
         }
         arguments.add("--json");
-        return new BackupProcess(arguments, nodeError);
+        return new BackupProcess(
+                arguments, Optional.of(request.getRepository()).filter(location -> !location.isEmpty()), nodeError);
     }
 
     /** Blocks until the command has exited. {@code membershipCheck} renews its {@link BackupLease}. */
-    Response runCommand(Path clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
+    Response runCommand(ClusterFile clusterFile, Path dataDirectory, Callable<Boolean> membershipCheck) {
         if (nodeError != null) {
             return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, nodeError);
+        }
+        Optional<String> refusal = repository.flatMap(location -> findRefusal(clusterFile.reloadFile(), location));
+        if (refusal.isPresent()) {
+            return Response.createError(OutcomeStatus.OUTCOME_STATUS_REJECTED, refusal.get());
         }
         LOG.info("running {} for an HTTP request", new String(Json.formatBytes(arguments), UTF_8).strip());
         List<String> command = new ArrayList<>(List.of(
@@ -93,7 +104,7 @@ record BackupProcess(List<String> arguments, @Nullable String nodeError) {
                 .forEach(name -> command.add(1, "-D" + name + "=" + System.getProperty(name)));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-        builder.environment().put("SHARDFENCE_CLUSTER", clusterFile.toString());
+        builder.environment().put("SHARDFENCE_CLUSTER", clusterFile.path().toString());
         try {
             Process process = builder.start();
             Thread renewer = new Thread(
@@ -106,6 +117,15 @@ record BackupProcess(List<String> arguments, @Nullable String nodeError) {
         } catch (IOException e) {
             return createUnknownOutcome(e.toString());
         }
+    }
+
+    /** Without credentials every local user can send a request, and would use the location as the node's user. */
+    private static Optional<String> findRefusal(ClusterFile clusterFile, String location) {
+        return clusterFile.allowedRepositories() == null && clusterFile.credentialsDirectory() == null
+                ? Optional.of(
+                        "a cluster without credentials uses a repository over HTTP only if it is within allowed_repositories in the cluster file; add "
+                                + location + " there")
+                : clusterFile.findRepositoryRefusal(location, AllowedRepositories.getDefaultEndpoint());
     }
 
     private static Response createResponse(int exitCode, byte[] output) {

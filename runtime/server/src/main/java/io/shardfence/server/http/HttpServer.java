@@ -71,8 +71,8 @@ public final class HttpServer implements Listener {
         routes.addAll(new AdminHandlers(context.client(), nodeHandlers::getWaitingGroups, gates).createRoutes());
         routes.add(new ShardChunksHandler(context.client(), gates.large()).createRoute());
         routes.addAll(nodeHandlers.createRoutes());
-        routes.addAll(new BackupHandlers(context.clusterFile().path(), dataDirectory, backupExecutor, backupLog)
-                .createRoutes());
+        routes.addAll(
+                new BackupHandlers(context.clusterFile(), dataDirectory, backupExecutor, backupLog).createRoutes());
         routes.add(new MetricsHandler(context, gates.small()).createRoute());
         routes.addAll(StaticHandlers.createRoutes(gates.small()));
         RequestGuard guard = new RequestGuard(

@@ -1,0 +1,98 @@
+package io.shardfence.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardfence.api.backup.RowSource;
+import io.shardfence.cli.hold.SignalGuard;
+import io.shardfence.config.DurableFiles;
+import io.shardfence.httpapi.RowLineWriter;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** Writes the rows of an export as JSON Lines. */
+final class RowOutput {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private RowOutput() {}
+
+    /** {@code output} changes only if {@code source} throws nothing. */
+    static void replaceFile(RowSource source, Path output) throws IOException, InterruptedException {
+        if (Files.exists(output) && !Files.isRegularFile(output)) {
+            throw new IllegalArgumentException("output " + output + " exists and is not a regular file");
+        }
+        Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
+        Path directory = Objects.requireNonNull(target.getParent());
+        DurableFiles.createDirectories(directory);
+        try (SignalGuard unused = new SignalGuard()) {
+            Path partialFile = Files.createTempFile(directory, ".", ".partial");
+            try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+                writeLines(source, new BufferedOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES));
+                channel.force(true);
+                Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(partialFile);
+            }
+        }
+        DurableFiles.syncDirectory(directory);
+    }
+
+    /** Throws as soon as {@code writer} has failed, so that a closed pipe ends the export. */
+    static void printRows(RowSource source, PrintWriter writer) throws IOException, InterruptedException {
+        writeLines(source, new LinePrinter(writer));
+    }
+
+    /** Closes {@code stream}. */
+    private static void writeLines(RowSource source, OutputStream stream) throws IOException, InterruptedException {
+        try (RowLineWriter writer = new RowLineWriter(stream)) {
+            source.readRows((key, value) -> {
+                try {
+                    writer.acceptRow(key, value);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
+    }
+
+    /** Passes on whole lines, so that it splits no UTF-8 sequence. */
+    private static final class LinePrinter extends OutputStream {
+        private final PrintWriter writer;
+        private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+
+        LinePrinter(PrintWriter writer) {
+            this.writer = writer;
+        }
+
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            int lineEnd = offset + length;
+            while (lineEnd > offset && bytes[lineEnd - 1] != '\n') {
+                lineEnd--;
+            }
+            buffer.write(bytes, offset, lineEnd - offset);
+            if (lineEnd > offset) {
+                writer.write(buffer.toString(UTF_8));
+                buffer.reset();
+                if (writer.checkError()) {
+                    throw new IOException("cannot write to standard output");
+                }
+            }
+            buffer.write(bytes, lineEnd, offset + length - lineEnd);
+        }
+    }
+}

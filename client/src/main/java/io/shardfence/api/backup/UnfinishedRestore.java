@@ -1,0 +1,95 @@
+package io.shardfence.api.backup;
+
+import com.google.protobuf.ByteString;
+import io.shardfence.api.admin.AdminClient;
+import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.client.DataResult;
+import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.wire.AbandonMode;
+import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.RestoreRecord;
+import io.shardfence.protocol.wire.RestoreStage;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The ways to give up a restore. None makes a row of the backup read as not found, unless the operator accepts that. See journal/bugs/abandoned-restore.md. */
+public final class UnfinishedRestore {
+    private UnfinishedRestore() {}
+
+    /**
+     * Stops the load. The cluster then serves reads of the loaded rows, and refuses all other requests. With {@code acceptsDataLoss}
+     * it serves every request, as if the other rows did not exist. Rejected if no restore is unfinished.
+     */
+    public static CommandReply abandonRestore(AdminClient admin, String id, boolean acceptsDataLoss) {
+        return endRestore(
+                admin,
+                id,
+                admin.getStatus().getRestore().getVersion(),
+                acceptsDataLoss
+                        ? AbandonMode.ABANDON_MODE_ACCEPT_DATA_LOSS
+                        : AbandonMode.ABANDON_MODE_SERVE_LOADED_ROWS);
+    }
+
+    /**
+     * Deletes the loaded rows under the fence, and then ends the restore. If it is interrupted, the restore stays unfinished, and
+     * can be discarded or resumed. Rejected if no restore is unfinished.
+     */
+    public static CommandReply discardRestore(AdminClient admin, ShardfenceClient client, String id)
+            throws IOException, InterruptedException {
+        // The record is read first, so that an end after the lookup of the id makes the new fence fail.
+        RestoreRecord latest = admin.getStatus().getRestore();
+        long version = latest.getVersion();
+        if (Restores.isUnfinished(latest) && !Restore.isIdRecorded(admin, id)) {
+            if (latest.getStage() == RestoreStage.RESTORE_STAGE_UNSPECIFIED) {
+                throw Failures.createRejected(
+                        "release 0.5.0 or an earlier one began this restore, so the cluster may also hold rows of users; resume it, or run `shardfence restore --abandon --accept-data-loss`");
+            }
+            version = replaceToken(admin, latest);
+            // At the stage CHECKING no row is loaded, and any row is a user's.
+            if (latest.getStage() == RestoreStage.RESTORE_STAGE_LOADING) {
+                try (ShardfenceClient deleter = client.connectForRestore(version)) {
+                    deleteRows(deleter);
+                }
+            }
+        }
+        return endRestore(admin, id, version, AbandonMode.ABANDON_MODE_DISCARDED);
+    }
+
+    /** Returns the new token, once every shard refuses the loads of earlier runs. */
+    private static long replaceToken(AdminClient admin, RestoreRecord latest) {
+        int skippedVersionCount = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+        Command.Builder begin = Command.newBuilder().setId("discard-" + UUID.randomUUID());
+        begin.getBeginRestoreBuilder()
+                .setBackup(latest.getBackup())
+                .setSource(latest.getSource())
+                .setStage(latest.getStage())
+                .setRestoreId(latest.getRestoreId())
+                .setExpectedVersion(latest.getVersion())
+                .setSkippedVersionCount(skippedVersionCount);
+        Failures.requireOk(admin.executeCommand(begin.build()).getOutcome());
+        return latest.getVersion() + 1 + skippedVersionCount;
+    }
+
+    private static void deleteRows(ShardfenceClient deleter) throws IOException, InterruptedException {
+        RetryingSender operations = new RetryingSender(deleter::execute, System::nanoTime);
+        SegmentScanner.scanKeys(deleter, () -> true, keys -> {
+            List<CompletableFuture<DataResult>> deletes = keys.stream()
+                    .map(key -> operations.sendOperation(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY))
+                    .toList();
+            for (CompletableFuture<DataResult> delete : deletes) {
+                Failures.awaitDefiniteResult(delete);
+            }
+        });
+    }
+
+    private static CommandReply endRestore(AdminClient admin, String id, long version, AbandonMode mode) {
+        Command.Builder abandon = Command.newBuilder().setId(id);
+        abandon.getAbandonRestoreBuilder().setVersion(version).setMode(mode);
+        return admin.executeCommand(abandon.build());
+    }
+}
