@@ -5,6 +5,7 @@ import io.shardfence.api.backup.SnapshotReader.RowConsumer;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowList;
 import java.util.ArrayDeque;
@@ -56,7 +57,7 @@ final class BatchLoader implements RowConsumer {
         if (byteCount == 0) {
             lastOwnedPosition = lastOwnedPositionLookup.applyAsLong(position);
         }
-        rows.addRows(Row.newBuilder().setKey(key).setValue(value));
+        rows.addRows(RowChecksums.createRow(key, value));
         byteCount += rowBytes;
     }
 

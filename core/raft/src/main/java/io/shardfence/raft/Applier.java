@@ -2,6 +2,7 @@ package io.shardfence.raft;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftRebuild;
@@ -67,6 +68,17 @@ final class Applier {
 
     long getCompleteIndex() {
         return machine == null ? Long.MAX_VALUE : machine.getCompleteIndex();
+    }
+
+    /** Returns the check of the group's rows under their keys in the host's store. */
+    RowCheck createRowCheck() {
+        return machine == null ? RowCheck.NONE : machine.createRowCheck(StorageFormat.getGroupPrefix(group.id).length);
+    }
+
+    void reportDamagedRow() {
+        if (machine != null) {
+            machine.onDamagedRow();
+        }
     }
 
     boolean hasState() {

@@ -2,6 +2,7 @@ package io.shardfence.raft;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.RaftAppliedState;
@@ -161,7 +162,15 @@ final class OutgoingSnapshot {
         exporting = true;
         List<KeyRange> ranges = List.of(new KeyRange(startKey.toByteArray(), endKey.toByteArray()));
         exportDeadlineMs = host.getNowMs() + EXPORT_TIMEOUT_MS;
-        snapshot.exportTable(ranges, 0, new byte[0], tableBytes, export -> onExport(startKey, export));
+        RowCheck check = group.applier.createRowCheck();
+        boolean[] isIntact = {true};
+        RowCheck recordingCheck = (key, value) -> isIntact[0] &= check.checkRow(key, value);
+        snapshot.exportTable(ranges, 0, new byte[0], tableBytes, recordingCheck, export -> {
+            onExport(startKey, export);
+            if (!isIntact[0]) {
+                group.applier.reportDamagedRow();
+            }
+        });
     }
 
     void sendReply() {

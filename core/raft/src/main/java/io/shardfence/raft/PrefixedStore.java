@@ -2,6 +2,8 @@ package io.shardfence.raft;
 
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
@@ -9,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A private namespace within a store. */
@@ -135,16 +136,32 @@ public final class PrefixedStore implements KeyValueStore {
                 int strippedByteCount,
                 byte[] newPrefix,
                 long maxBytes,
-                Predicate<byte[]> isValidKey,
+                RowCheck check,
                 Consumer<TableExport> onExport) {
             snapshot.exportTable(
                     addPrefixes(ranges),
                     prefix.length + strippedByteCount,
                     newPrefix,
                     maxBytes,
-                    isValidKey,
-                    export -> onExport.accept(new TableExport(
-                            export.table(), export.rowByteCount(), convertNextKey(export.nextKey()), export.failed())));
+                    check,
+                    export -> onExport.accept(convertExport(export)));
+        }
+
+        @Override
+        public void checkTableRows(
+                List<KeyRange> ranges,
+                int strippedByteCount,
+                byte[] newPrefix,
+                long maxBytes,
+                RowCheck check,
+                Consumer<TableExport> onEnd) {
+            snapshot.checkTableRows(
+                    addPrefixes(ranges),
+                    prefix.length + strippedByteCount,
+                    newPrefix,
+                    maxBytes,
+                    check,
+                    export -> onEnd.accept(convertExport(export)));
         }
 
         @Override
@@ -154,6 +171,11 @@ public final class PrefixedStore implements KeyValueStore {
 
         private List<KeyRange> addPrefixes(List<KeyRange> ranges) {
             return ranges.stream().map(PrefixedStore.this::addPrefix).toList();
+        }
+
+        private TableExport convertExport(TableExport export) {
+            return new TableExport(
+                    export.table(), export.rowByteCount(), convertNextKey(export.nextKey()), export.failed());
         }
 
         private StorePage convertPage(StorePage page) {

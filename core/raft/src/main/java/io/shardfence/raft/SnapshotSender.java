@@ -23,7 +23,7 @@ final class SnapshotSender {
     SnapshotSender(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
-        verifier = new SourceVerifier(group.id, host);
+        verifier = new SourceVerifier(group, host);
     }
 
     /** Resumes a transfer of an earlier process, unless the group no longer has that state or a later one. */

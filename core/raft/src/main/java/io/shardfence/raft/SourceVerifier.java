@@ -1,11 +1,14 @@
 package io.shardfence.raft;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.transfer.Direction;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,7 +22,7 @@ final class SourceVerifier {
     private static final long IDLE_TIMEOUT_MS = 10_000;
 
     private final HostContext host;
-    private final int group;
+    private final RaftGroup group;
     private Phase phase = Phase.IDLE;
     private Scheduler.Cancellable pendingStep = () -> {};
     private long lastRequestMs;
@@ -30,7 +33,7 @@ final class SourceVerifier {
         VERIFIED
     }
 
-    SourceVerifier(int group, HostContext host) {
+    SourceVerifier(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
     }
@@ -40,7 +43,7 @@ final class SourceVerifier {
         lastRequestMs = host.getNowMs();
         if (phase == Phase.IDLE) {
             phase = Phase.READING;
-            readPage(StorageFormat.getGroupPrefix(group));
+            readPage(StorageFormat.getGroupPrefix(group.id));
         }
         return phase == Phase.VERIFIED;
     }
@@ -61,11 +64,18 @@ final class SourceVerifier {
     /** Each page has its own storage snapshot, so none keeps overwritten rows on the disk for long. */
     private void readPage(byte[] startKey) {
         pendingStep = host.pacer.acquire(Direction.LOCAL, 0, () -> {
-            KeyRange range = new KeyRange(startKey, StorageFormat.getGroupEnd(group));
+            KeyRange range = new KeyRange(startKey, StorageFormat.getGroupEnd(group.id));
             StoreSnapshot snapshot = host.stateStore.openSnapshot(range);
             pendingStep = snapshot::close;
             snapshot.readPage(List.of(range), PAGE_ROW_COUNT, PAGE_BYTES, this::onPage, intactRows -> reset());
         });
+    }
+
+    private boolean isIntact(StorePage page) {
+        RowCheck check = group.applier.createRowCheck();
+        return IntStream.range(0, page.keys().size())
+                .allMatch(index -> check.checkRow(
+                        page.keys().get(index), ByteBuffer.wrap(page.values().get(index))));
     }
 
     private void onPage(StorePage page) {
@@ -76,7 +86,10 @@ final class SourceVerifier {
                         .mapToLong(bytes -> bytes.length)
                         .sum());
         byte[] nextKey = page.nextKey();
-        if (nextKey == null) {
+        if (!isIntact(page)) {
+            reset();
+            group.applier.reportDamagedRow();
+        } else if (nextKey == null) {
             phase = Phase.VERIFIED;
         } else {
             readPage(nextKey);

@@ -2,6 +2,7 @@ package io.shardfence.raft;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.env.RowCheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,14 @@ public interface StateMachine {
     default boolean isDamaged() {
         return false;
     }
+
+    /** Returns the check of the stored rows that a snapshot sends. The machine's own key begins at {@code keyOffset}. */
+    default RowCheck createRowCheck(int keyOffset) {
+        return RowCheck.NONE;
+    }
+
+    /** A check from {@link #createRowCheck} has rejected a row, which was not sent. */
+    default void onDamagedRow() {}
 
     /** Restores state machines. */
     interface Factory {

@@ -336,6 +336,7 @@ final class DataOperations {
                 .setKind(operation.kind)
                 .setKey(operation.key)
                 .setValue(operation.value)
+                .setChecksum(operation.checksum)
                 .setSession(session)
                 .setRestoreToken(restoreToken)
                 .setSequence(operation.sequence)
@@ -380,7 +381,11 @@ final class DataOperations {
     private void onResult(int peer, PendingOperation operation, Result result, long nowMs) {
         boolean current = operation.isInFlight() && result.getAttempt() == operation.attempt;
         ResultCode code = result.getCode();
-        if (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH) {
+        if (!operation.isIntact(result)) {
+            if (current) {
+                abandonAttempt(operation, "sent a row that does not match its checksum", nowMs);
+            }
+        } else if (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH) {
             // Late replies are sampled too, or a timeout below the real latency could never grow.
             health.recordLatency(peer, nowMs - (result.getAttempt() == 1 ? operation.firstSentMs : operation.sentMs));
             if (!current) {
@@ -417,6 +422,9 @@ final class DataOperations {
                 env.tracer().hitProbe(ClientProbe.STALE_MAP_VERSION_RETRIED);
                 retryOperation(operation, "has a newer map version", 0, nowMs);
             }
+            case RESULT_CODE_CHECKSUM_MISMATCH ->
+                retryOperation(
+                        operation, "received a request that does not match its checksum", MIN_SWEEP_INTERVAL_MS, nowMs);
             case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);
             case RESULT_CODE_UNAVAILABLE -> onUnavailable(operation, result, nowMs);
             case RESULT_CODE_UNCONFIRMED -> {

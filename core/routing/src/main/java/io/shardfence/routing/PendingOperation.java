@@ -3,7 +3,9 @@ package io.shardfence.routing;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.Result;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class PendingOperation {
     final ByteString key;
     final ByteString value;
     final long position;
+    final int checksum;
     final long arrivalMs;
     final long deadlineMs;
     final Consumer<DataResult> callback;
@@ -81,6 +84,7 @@ final class PendingOperation {
         this.key = key;
         this.value = value;
         this.position = Positions.hashKey(key);
+        this.checksum = RowChecksums.computeChecksum(position, key, value);
         this.arrivalMs = arrivalMs;
         this.deadlineMs = arrivalMs + timeoutMs;
         this.callback = callback;
@@ -107,6 +111,12 @@ final class PendingOperation {
     /** Returns whether a write of the key with a lower sequence may have begun after the caller's abandonment. */
     boolean hasLocalConflict() {
         return caller.abandonmentTimes != null && conflictSequence > caller.abandonmentSequence;
+    }
+
+    /** Returns false if {@code result} carries a row that is not this key's as it was written. */
+    boolean isIntact(Result result) {
+        return !result.hasChecksum()
+                || result.getChecksum() == RowChecksums.computeChecksum(position, key, result.getValue());
     }
 
     boolean isInFlight() {

@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -128,7 +129,13 @@ final class ShardQueries {
 
         void onReply(int peer, ShardQueryReply reply) {
             switch (reply.getCode()) {
-                case RESULT_CODE_OK -> finishCall(new QueryResult(reply, peer, ""));
+                case RESULT_CODE_OK -> {
+                    if (reply.getRowsList().stream().allMatch(RowChecksums::isIntact)) {
+                        finishCall(new QueryResult(reply, peer, ""));
+                    } else if (peer == node) {
+                        scheduleRetry();
+                    }
+                }
                 case RESULT_CODE_RESTORE_FENCE -> failCall(reply.getCode(), Restores.describeRefusal(restoreToken));
                 case RESULT_CODE_INVALID -> failCall(reply.getCode(), "refused the query as invalid");
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");

@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
@@ -9,6 +10,7 @@ import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Access;
@@ -16,13 +18,17 @@ import io.shardfence.shard.state.Extent;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
+import io.shardfence.shard.state.WriteActions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves one shard's reads and writes, in one log entry and one read confirmation per turn. */
 final class OperationHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(OperationHandler.class);
     private static final long MAX_WAIT_MS = 1_000;
     /** Well below the silence after which a client abandons an attempt, whose outcome it then cannot know. */
     private static final long SLOWED_NOTICE_INTERVAL_MS = 40;
@@ -76,6 +82,8 @@ final class OperationHandler {
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Limits.MAX_VALUE_BYTES) {
             sendResult(pending, ResultCode.RESULT_CODE_INVALID);
+        } else if (pending.isRead() && !RowChecksums.isIntact(operation)) {
+            refuseDamagedOperation(pending);
         } else if (!pending.isRead()
                 && replica.isLeader()
                 && isOverloaded(operation)
@@ -232,6 +240,10 @@ final class OperationHandler {
             enqueueOperation(pending);
             return;
         }
+        if (!WriteActions.isIntact(pending.operation())) {
+            refuseDamagedOperation(pending);
+            return;
+        }
         flush.request();
         writes.add(pending);
         writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
@@ -383,9 +395,23 @@ final class OperationHandler {
         Result.Builder result =
                 createResult(value == null ? ResultCode.RESULT_CODE_NO_MATCH : ResultCode.RESULT_CODE_OK);
         if (value != null && pending.operation().getKind() == OperationKind.OPERATION_KIND_GET) {
-            result.setValue(state.getRowFormat().decodeValue(value));
+            Row decoded = state.getRowFormat().decodeRow(row, value);
+            if (decoded == null) {
+                state.reportDamagedRow("a GET");
+                sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
+                return;
+            }
+            result.setValue(decoded.getValue()).setChecksum(decoded.getChecksum());
         }
         server.replies().sendResult(pending, result);
+    }
+
+    private void refuseDamagedOperation(PendingOperation pending) {
+        LOG.warn(
+                "shard={} refuses an operation of peer={} that does not match its checksum; check the memory of both machines",
+                state.getShard(),
+                pending.peer());
+        sendResult(pending, ResultCode.RESULT_CODE_CHECKSUM_MISMATCH);
     }
 
     private RowAddress locateRow(PendingOperation pending) {

@@ -2,7 +2,6 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.shard.state.PinnedRows;
-import io.shardfence.shard.state.RowFormat;
 import io.shardfence.shard.state.RowPage;
 import io.shardfence.shard.state.RowSnapshot;
 import io.shardfence.shard.state.ShardState;
@@ -22,7 +21,7 @@ final class PagedSnapshot {
 
     private final RowSnapshot rows;
     private final boolean ownsRows;
-    private final RowFormat format;
+
     private final int maxPageBytes;
     private final Long2ObjectLinkedOpenHashMap<RowCursor> cursorsByPage = new Long2ObjectLinkedOpenHashMap<>();
     /** The first is being read. {@link ReadScheduler} limits their number. */
@@ -34,21 +33,17 @@ final class PagedSnapshot {
 
     /** Reads {@code pinned}, which its owner closes after this snapshot. */
     PagedSnapshot(PinnedRows pinned, int maxPageBytes) {
-        this(pinned.getRows(), false, pinned.getFormat(), maxPageBytes);
+        this(pinned.getRows(), false, maxPageBytes);
     }
 
     PagedSnapshot(ShardState state, int maxPageBytes) {
-        this(
-                state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE)),
-                true,
-                state.getRowFormat(),
-                maxPageBytes);
+        this(state.openSnapshot(state.getOwnership().getOwnedExtents(0, Integer.MAX_VALUE)), true, maxPageBytes);
     }
 
-    private PagedSnapshot(RowSnapshot rows, boolean ownsRows, RowFormat format, int maxPageBytes) {
+    private PagedSnapshot(RowSnapshot rows, boolean ownsRows, int maxPageBytes) {
         this.rows = rows;
         this.ownsRows = ownsRows;
-        this.format = format;
+
         this.maxPageBytes = maxPageBytes;
         cursorsByPage.put(0, RowCursor.getDefaultInstance());
     }
@@ -79,7 +74,7 @@ final class PagedSnapshot {
                     pageIndex - knownIndex <= MAX_SKIPPED_PAGE_COUNT ? Math.min(pageIndex, knownIndex) : pageIndex;
             RowCursor from = cursorsByPage.get(readIndex);
             if (pageIndex <= lastPageIndex && from != null) {
-                rows.readDecodedPage(from, maxPageBytes, format, page -> onPageRead(readIndex, page));
+                rows.readDecodedPage(from, maxPageBytes, page -> onPageRead(readIndex, page));
                 return;
             }
             requests.remove().onPage().accept(pageIndex > lastPageIndex ? new RowPage(List.of(), null) : null);

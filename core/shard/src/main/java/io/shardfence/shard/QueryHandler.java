@@ -1,5 +1,7 @@
 package io.shardfence.shard;
 
+import com.google.protobuf.ByteString;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ReadSnapshot;
@@ -251,7 +253,7 @@ final class QueryHandler {
         };
         Consumer<RowPage> onPage = page -> {
             List<Row> keys = page.rows().stream()
-                    .map(row -> Row.newBuilder().setKey(row.getKey()).build())
+                    .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
                     .toList();
             finish.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd));
         };

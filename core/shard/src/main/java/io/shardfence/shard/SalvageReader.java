@@ -42,7 +42,7 @@ record SalvageReader(ServerContext server, ShardState state, long appliedIndex, 
             respond.accept(
                     QueryHandler.createPageReply(page.rows(), page.next()).setSalvage(salvage));
         };
-        snapshot.readIntactRows(request.getFrom(), maxBytes, state.getRowFormat(), onPage, rows -> {
+        snapshot.readIntactRows(request.getFrom(), maxBytes, onPage, rows -> {
             salvage.setDamaged(rows.isEmpty());
             onPage.accept(new RowPage(rows, rows.isEmpty() ? null : getCursorAfter(rows.get(rows.size() - 1))));
         });

@@ -114,13 +114,7 @@ final class ScrubReader {
         });
     }
 
-    private void saveRows(ScrubScan running, String name, List<Row> storedRows) {
-        List<Row> rows = storedRows.stream()
-                .map(row -> row.toBuilder()
-                        .setValue(
-                                state.getRowFormat().decodeValue(row.getValue().toByteArray()))
-                        .build())
-                .toList();
+    private void saveRows(ScrubScan running, String name, List<Row> rows) {
         Consumer<Boolean> onWritten = isFileDurable -> {
             if (name.equals(fileName)) {
                 savedRows = isFileDurable;

@@ -41,7 +41,7 @@ record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
     }
 
     private static boolean hasValidPositions(ScrubDigest digest) {
-        return digest.getWrongPositionCount() == 0;
+        return digest.getDamagedRowCount() == 0;
     }
 
     private boolean hasIndependentMajority(ScrubDigest digest) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.wire.CopyReply;
 import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.DataRequest;
@@ -302,6 +303,16 @@ final class ShardReplica implements StateMachine {
         }
         replica.requestRebuild();
         abortStoreReads();
+    }
+
+    @Override
+    public RowCheck createRowCheck(int keyOffset) {
+        return state.getRowFormat().createStoreCheck(keyOffset);
+    }
+
+    @Override
+    public void onDamagedRow() {
+        state.reportDamagedRow("a rebuild of another replica");
     }
 
     @Override

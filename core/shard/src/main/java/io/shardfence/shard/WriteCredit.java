@@ -83,7 +83,7 @@ final class WriteCredit {
         long byteCount = 0;
         for (Row row : batch.getRowsList()) {
             byteCount += row.getKey().size()
-                    + rowFormat.decodeValue(row.getValue().toByteArray()).size();
+                    + rowFormat.getValueLength(row.getValue().toByteArray());
         }
         for (ByteString key : batch.getDeletedKeysList()) {
             byteCount += key.size();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
@@ -93,7 +94,9 @@ class ShardReplicaTest {
 
         ShardQueryReply page =
                 otherServer.takeMessage(Envelope::hasShardQueryReply).getShardQueryReply();
-        assertThat(page.getRowsList()).isEqualTo(batch.getRowsList());
+        assertThat(page.getRowsList())
+                .containsExactly(RowChecksums.createRow(
+                        batch.getRows(0).getKey(), batch.getRows(0).getValue()));
         assertThat(page.getSalvage().getLastPosition()).isEqualTo(-1);
         assertThat(page.getSalvage().getLastRowChangeIndex()).isEqualTo(2);
     }

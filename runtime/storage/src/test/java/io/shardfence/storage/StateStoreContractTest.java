@@ -127,6 +127,45 @@ class StateStoreContractTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"fake", "rocksdb"})
+    void exportAndItsCheckSeeExactlyTheRowsOfTheFile(String name) throws IOException {
+        try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
+            StateStore store = binding.restart();
+            List<Integer> valueLengths = List.of(0, 100_000, 7, 100_000, 1);
+            for (int index = 0; index < valueLengths.size(); index++) {
+                store.put(new byte[] {1, (byte) index}, new byte[valueLengths.get(index)]);
+            }
+            List<Integer> exportedLengths = new ArrayList<>();
+            List<Integer> checkedLengths = new ArrayList<>();
+            byte[] prefix = new byte[StoreSnapshot.TABLE_PREFIX_BYTES];
+            try (StoreSnapshot snapshot = store.openSnapshot(ALL_KEYS)) {
+                TableExport exported = waitForResult(
+                        binding,
+                        onExport -> snapshot.exportTable(
+                                List.of(ALL_KEYS),
+                                1,
+                                prefix,
+                                150_000,
+                                (key, value) -> exportedLengths.add(value.limit()),
+                                onExport));
+                TableExport checked = waitForResult(
+                        binding,
+                        onEnd -> snapshot.checkTableRows(
+                                List.of(ALL_KEYS),
+                                1,
+                                prefix,
+                                150_000,
+                                (key, value) -> checkedLengths.add(value.limit()),
+                                onEnd));
+
+                assertThat(checkedLengths).isEqualTo(exportedLengths).isEqualTo(valueLengths.subList(0, 4));
+                assertThat(checked.nextKey()).isEqualTo(exported.nextKey()).containsExactly(1, 4);
+                assertThat(checked.table()).isNull();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fake", "rocksdb"})
     void exportFailsAtAnInvalidKey(String name) throws IOException {
         try (StoreBinding<StateStore> binding = StoreBinding.createStateBinding(name, directory)) {
             StateStore store = binding.restart();
@@ -139,7 +178,7 @@ class StateStoreContractTest {
                                 1,
                                 new byte[] {4},
                                 1_000,
-                                key -> !Arrays.equals(key, new byte[] {4, 2}),
+                                (key, value) -> !Arrays.equals(key, new byte[] {4, 2}),
                                 onExport));
 
                 assertThat(export).isEqualTo(TableExport.FAILED);

@@ -1,16 +1,18 @@
 package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreReader;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of a {@link FakeStateStore}. Its calls complete after a seeded delay, in any order. */
@@ -59,7 +61,36 @@ final class FakeSnapshot implements StoreSnapshot {
             int strippedByteCount,
             byte[] newPrefix,
             long maxBytes,
-            Predicate<byte[]> isValidKey,
+            RowCheck check,
+            Consumer<TableExport> onExport) {
+        scanTable(ranges, strippedByteCount, newPrefix, maxBytes, check, this::writeTable, onExport);
+    }
+
+    @Override
+    public void checkTableRows(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            RowCheck check,
+            Consumer<TableExport> onEnd) {
+        scanTable(
+                ranges,
+                strippedByteCount,
+                newPrefix,
+                maxBytes,
+                check,
+                (table, nextKey) -> new TableExport(null, table.byteCount(), nextKey, false),
+                onEnd);
+    }
+
+    private void scanTable(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            RowCheck check,
+            BiFunction<StateImage, byte @Nullable [], TableExport> createResult,
             Consumer<TableExport> onExport) {
         StateImage[] table = {StateImage.EMPTY};
         byte[] nextKey = visitRows(ranges, (key, value) -> {
@@ -75,10 +106,11 @@ final class FakeSnapshot implements StoreSnapshot {
             table[0] = table[0].put(newKey, value);
             return true;
         });
-        boolean isValid = table[0].entries().keySet().stream().allMatch(isValidKey);
+        boolean isValid = table[0].entries().entrySet().stream()
+                .allMatch(row -> check.checkRow(row.getKey(), ByteBuffer.wrap(row.getValue())));
         scheduleCompletion(
                 ranges,
-                () -> onExport.accept(isValid ? writeTable(table[0], nextKey) : TableExport.FAILED),
+                () -> onExport.accept(isValid ? createResult.apply(table[0], nextKey) : TableExport.FAILED),
                 damage -> {});
     }
 

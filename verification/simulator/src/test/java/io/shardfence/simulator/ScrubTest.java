@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.shardfence.checker.OperationType;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.ResultCode;
@@ -132,9 +131,9 @@ class ScrubTest {
 
         var results = simulation.runOperations(OperationType.GET, simulation.getAllKeys());
 
-        KnownBugs.expectFailure(
-                "memory-1",
-                () -> assertThat(results).noneMatch(result -> result.value().equals(wrongValue)));
+        assertThat(results)
+                .noneMatch(result -> result.isFailure() || result.value().equals(wrongValue));
+        simulation.checkHistory();
     }
 
     @Test

@@ -31,6 +31,7 @@ public final class DirectiveSender {
 
     private final LeaderContext context;
     private final DeferredTask flushTask;
+    private final long checksumMarker;
     private final List<Channel> channels = new ArrayList<>();
     private final IntLinkedOpenHashSet changedShards = new IntLinkedOpenHashSet();
     /** Their lists only drop closed moves, so they wait for another change or the next tick, which saves a log entry. */
@@ -56,6 +57,7 @@ public final class DirectiveSender {
 
     public DirectiveSender(LeaderContext context) {
         this.context = context;
+        checksumMarker = context.env().random().nextLong();
         flushTask = new DeferredTask(context.env().scheduler(), this::sendChangedLists);
     }
 
@@ -186,7 +188,8 @@ public final class DirectiveSender {
             Channel channel = getChannel(shard);
             channel.sequence++;
             channel.message = Envelope.newBuilder()
-                    .setDirective(Directives.createDirective(context, shard, channel.sequence, channel.copies))
+                    .setDirective(Directives.createDirective(
+                            context, shard, channel.sequence, checksumMarker, channel.copies))
                     .build();
             channel.builtMs = context.getNowMs();
             channel.resendCount = 0;

@@ -10,16 +10,18 @@ import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Collection;
 
-/** Derives a shard's list from applied state. Only the freeze phase, the throttle and the deferral of catch-up come from the leader's memory. */
+/** Derives a shard's list from applied state. Only the checksum marker, the freeze phase, the throttle and the deferral of catch-up come from the leader's memory. */
 final class Directives {
     private Directives() {}
 
-    static Directive createDirective(LeaderContext context, int shard, long sequence, Collection<TrackedCopy> copies) {
+    static Directive createDirective(
+            LeaderContext context, int shard, long sequence, long checksumMarker, Collection<TrackedCopy> copies) {
         Topology topology = context.state().getTopology();
         Directive.Builder directive = Directive.newBuilder()
                 .setShard(shard)
                 .setTerm(context.term())
                 .setSequence(sequence)
+                .setChecksumMarker(checksumMarker)
                 .setLeadershipId(context.leadershipId())
                 .addAllDecisions(context.state()
                         .decisions

@@ -3,7 +3,6 @@ package io.shardfence.protocol.env;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * A key range of a store at one instant. Every range passed to it must lie within that range, and is read in the order
@@ -38,14 +37,14 @@ public interface StoreSnapshot extends AutoCloseable {
      * Writes rows to a table file for {@link KeyValueStore#ingestTable}. Each key loses its first {@code
      * strippedByteCount} bytes and gains {@code newPrefix}, and the results must ascend. The file ends once its keys and
      * values have {@code maxBytes} or more. From 1/64 of that, it also ends where the first {@link #TABLE_PREFIX_BYTES}
-     * of the new keys change. The export fails if {@code isValidKey}, which may run on any thread, rejects a new key.
+     * of the new keys change. {@code check} gets each row of the file under its new key, and the export fails if it rejects one.
      */
     void exportTable(
             List<KeyRange> ranges,
             int strippedByteCount,
             byte[] newPrefix,
             long maxBytes,
-            Predicate<byte[]> isValidKey,
+            RowCheck check,
             Consumer<TableExport> onExport);
 
     default void exportTable(
@@ -54,8 +53,17 @@ public interface StoreSnapshot extends AutoCloseable {
             byte[] newPrefix,
             long maxBytes,
             Consumer<TableExport> onExport) {
-        exportTable(ranges, strippedByteCount, newPrefix, maxBytes, key -> true, onExport);
+        exportTable(ranges, strippedByteCount, newPrefix, maxBytes, RowCheck.NONE, onExport);
     }
+
+    /** Passes {@code check} the rows that {@link #exportTable} would, and gives the same result without writing a file. */
+    void checkTableRows(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            RowCheck check,
+            Consumer<TableExport> onEnd);
 
     /** The callbacks of pending calls never run, and their files are deleted. */
     @Override

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param table a temporary file of {@link TableFiles}, which the caller must delete; null if there were no rows
  * @param rowByteCount the length of the file's keys and values, before compression
  * @param nextKey the snapshot's key of the first row left out, or null if none is
- * @param failed there was no space, the file was damaged, or a key was invalid; nothing was exported, and the caller may retry later
+ * @param failed there was no space, the file was damaged, or a row was rejected; nothing was exported, and the caller may retry later
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record TableExport(@Nullable TableFile table, long rowByteCount, byte @Nullable [] nextKey, boolean failed) {

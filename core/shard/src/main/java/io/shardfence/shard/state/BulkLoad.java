@@ -3,6 +3,7 @@ package io.shardfence.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
@@ -16,7 +17,7 @@ import java.util.List;
 final class BulkLoad {
     private BulkLoad() {}
 
-    private record Insertion(Extent extent, RowAddress address, ByteString value) {}
+    private record Insertion(Extent extent, RowAddress address, ByteString value, int checksum) {}
 
     /** Changes nothing unless it returns OK. */
     static ResultCode insertRows(ShardState state, Operation load) {
@@ -35,7 +36,9 @@ final class BulkLoad {
             if (extent == null || state.copies.findByChunk(address.chunk()) != null) {
                 return ResultCode.RESULT_CODE_NO_MATCH;
             }
-            insertions.add(new Insertion(extent, address, row.getValue()));
+            int checksum =
+                    row.hasChecksum() ? row.getChecksum() : RowChecksums.computeChecksum(row.getKey(), row.getValue());
+            insertions.add(new Insertion(extent, address, row.getValue(), checksum));
             previous = address;
         }
         if (load.getKind() == OperationKind.OPERATION_KIND_LOAD
@@ -48,7 +51,7 @@ final class BulkLoad {
             state.addByteCount(state.rows.writeRow(
                     insertion.extent().storageId(),
                     insertion.address(),
-                    state.getRowFormat().encodeValue(insertion.value())));
+                    state.getRowFormat().encodeValue(insertion.value(), insertion.checksum())));
             state.env.tracer().onRowChange(state.shard, insertion.address().chunk());
         }
         return ResultCode.RESULT_CODE_OK;

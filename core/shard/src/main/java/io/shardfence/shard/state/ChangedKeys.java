@@ -1,17 +1,21 @@
 package io.shardfence.shard.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.shard.state.RecentChanges.Change;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * For each outgoing copy, the keys written since it began, with the index and size of each one's last change. A key has one
+ * For each outgoing copy, the keys written since it began, with the index, size and checksum of each one's last change. A key has one
  * record however often it is written, so catching up costs at most the size of the copy's chunks.
  */
 final class ChangedKeys {
-    private static final int RECORD_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int RECORD_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     private final KeyValueStore store;
 
@@ -21,25 +25,45 @@ final class ChangedKeys {
 
     static Change decodeChange(byte[] storeKey, byte[] value) {
         ByteBuffer record = ByteBuffer.wrap(value);
-        return new Change(StoreKeys.decodeKey(storeKey), record.getLong(), record.getInt());
+        return new Change(
+                StoreKeys.decodeKey(storeKey),
+                record.getLong(),
+                record.getInt(),
+                record.hasRemaining() ? record.getInt() : null);
+    }
+
+    static byte[] encodeKey(Copy copy, RowAddress row) {
+        return StoreKeys.encodeKey(StoreKeys.CHANGED_KEY, copy.getId(), row.position(), row.key());
+    }
+
+    /** Identifies the stored {@code value} of a row, where null means no row. */
+    static int computeChecksum(RowAddress row, byte @Nullable [] value) {
+        return value == null
+                ? ~RowChecksums.computeChecksum(row.position(), row.key(), ByteString.EMPTY)
+                : RowChecksums.computeChecksum(row.position(), row.key(), UnsafeByteOperations.unsafeWrap(value));
     }
 
     static KeyRange getRange(Copy copy, RowCursor from) {
         return StoreKeys.encodeRange(StoreKeys.CHANGED_KEY, copy.getId(), from, -1);
     }
 
-    void recordChange(Copy copy, RowAddress row, long changeIndex, int rowBytes) {
-        byte[] storeKey = StoreKeys.encodeKey(StoreKeys.CHANGED_KEY, copy.getId(), row.position(), row.key());
+    /** {@code value} is the stored one, or null for a delete. Returns the row's size. */
+    int recordChange(Copy copy, RowAddress row, long changeIndex, byte @Nullable [] value) {
+        byte[] storeKey = encodeKey(copy, row);
+        int rowBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
+        int checksum = computeChecksum(row, value);
         store.put(
                 storeKey,
                 ByteBuffer.allocate(RECORD_BYTES)
                         .putLong(changeIndex)
                         .putInt(rowBytes)
+                        .putInt(checksum)
                         .array());
         if (copy.recentChanges != null) {
             // The row's own key is a view that retains its whole log entry.
-            copy.recentChanges.addChange(new Change(StoreKeys.decodeKey(storeKey), changeIndex, rowBytes));
+            copy.recentChanges.addChange(new Change(StoreKeys.decodeKey(storeKey), changeIndex, rowBytes, checksum));
         }
+        return rowBytes;
     }
 
     void deleteChanges(Copy copy) {

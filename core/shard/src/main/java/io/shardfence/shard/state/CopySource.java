@@ -1,7 +1,6 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.KeyRange;
@@ -133,6 +132,7 @@ public final class CopySource {
                     batch == null
                             ? null
                             : batch.setFrom(from)
+                                    .setChecksumMarkers(state.getRowFormat().getChecksumMarkers())
                                     .setTo(addLastChange(batch.getTo(), from))
                                     .setChecksum(BatchChecksum.computeChecksum(batch))
                                     .build());
@@ -214,32 +214,34 @@ public final class CopySource {
         };
         RowSnapshot snapshot = state.openSnapshot(extents.subList(0, Math.min(extents.size(), maxExtentCount)));
         buildCleanup = snapshot::close;
-        Runnable onWrongPosition = () -> {
-            onBuilt.accept(null);
-            state.reportDamage("a copy has read a row whose stored position is not that of its key");
-        };
+        byte[] keyPrefix = getRecipientKeyPrefix();
+        RowDigester digester = new RowDigester(
+                state.getRowFormat(), to.getUsesTables() ? keyPrefix.length : StoreKeys.ID_PREFIX_BYTES);
         if (to.getUsesTables()) {
-            snapshot.exportTable(
-                    from.getScanCursor(),
-                    getRecipientKeyPrefix(),
-                    maxBytes,
-                    export -> {
-                        byte[] nextKey = export.nextKey();
-                        CopyBatch.Builder batch =
-                                createBatch.apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
-                        onBuilt.accept(export.failed() ? null : addTable(batch, from, export));
-                    },
-                    onWrongPosition);
+            snapshot.exportTable(from.getScanCursor(), keyPrefix, maxBytes, digester, export -> {
+                if (digester.getDamagedRowCount() > 0) {
+                    failOnDamagedRow(onBuilt);
+                    return;
+                }
+                byte[] nextKey = export.nextKey();
+                CopyBatch.Builder batch = createBatch.apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
+                onBuilt.accept(export.failed() ? null : addTable(batch, from, export));
+            });
         } else {
             snapshot.readRawPage(from.getScanCursor(), maxBytes, stored -> {
-                if (stored.keys().stream().anyMatch(StoreKeys::hasWrongPosition)) {
-                    onWrongPosition.run();
+                if (digester.countIntactRows(stored) < stored.keys().size()) {
+                    failOnDamagedRow(onBuilt);
                 } else {
-                    RowPage page = RowPage.decode(stored, UnsafeByteOperations::unsafeWrap);
+                    RowPage page = RowPage.decode(stored, RowPage::createRow);
                     onBuilt.accept(createBatch.apply(page.next()).addAllRows(page.rows()));
                 }
             });
         }
+    }
+
+    private void failOnDamagedRow(Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+        onBuilt.accept(null);
+        state.reportDamagedRow("a copy");
     }
 
     private CopyCursor.Builder completeScan(CopyCursor.Builder cursor) {
@@ -380,6 +382,7 @@ public final class CopySource {
                 return;
             }
             CopyBatch.Builder batch = CopyBatch.newBuilder().setRowVersion(rowVersion);
+            ChangedRowCheck check = new ChangedRowCheck(state, copy);
             int count = 0;
             // A row may have grown since its size was recorded.
             for (long byteCount = 0;
@@ -387,6 +390,7 @@ public final class CopySource {
                     count++) {
                 ByteString key = rows.get(count).key();
                 byte[] value = values.get(count);
+                check.addRow(changes.get(count), rows.get(count), value);
                 if (value == null) {
                     batch.addDeletedKeys(key);
                 } else {
@@ -394,7 +398,16 @@ public final class CopySource {
                     byteCount += value.length;
                 }
             }
-            onBuilt.accept(batch.setTo(createCursor.apply(count < changes.size() ? changes.get(count) : null)));
+            batch.setTo(createCursor.apply(count < changes.size() ? changes.get(count) : null));
+            check.verifyRows(isIntact -> {
+                if (cancelled[0]) {
+                    return;
+                } else if (isIntact) {
+                    onBuilt.accept(batch);
+                } else {
+                    failOnDamagedRow(onBuilt);
+                }
+            });
         });
     }
 }

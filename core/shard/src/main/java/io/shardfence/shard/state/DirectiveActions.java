@@ -43,6 +43,7 @@ public final class DirectiveActions {
                 applyCommit(listed);
             }
         }
+        state.adoptChecksumMarker(directive);
         dropAbsentCopies(directive);
         state.splitChunks(directive.getChunkCount());
         for (CopyDirective listed : directive.getCopiesList()) {

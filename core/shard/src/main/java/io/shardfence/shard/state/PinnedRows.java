@@ -90,10 +90,8 @@ public final class PinnedRows implements AutoCloseable {
         for (int index = 0; index < page.keys().size(); index++) {
             byte[] value = page.values().get(index);
             if (format.decodeVersion(value) >= minVersion) {
-                decoded.add(Row.newBuilder()
-                        .setKey(StoreKeys.decodeKey(page.keys().get(index)))
-                        .setValue(format.decodeValue(value))
-                        .build());
+                decoded.add(format.decodeUncheckedRow(
+                        StoreKeys.decodeKey(page.keys().get(index)), value));
             }
         }
         return decoded;

@@ -3,6 +3,7 @@ package io.shardfence.shard.state;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of an outgoing copy that changed since its last batch, in the order of their last change. This is a cache
@@ -23,7 +24,12 @@ public final class RecentChanges {
     private long heapBytes;
     private int supersededBytes = Integer.MAX_VALUE;
 
-    record Change(ByteString key, long index, int rowBytes) {}
+    /** {@code checksum} is that of {@link ChangedKeys#computeChecksum}, or null in a record of data directory 7 or earlier. */
+    record Change(
+            ByteString key,
+            long index,
+            int rowBytes,
+            @Nullable Integer checksum) {}
 
     RecentChanges(long firstIndex, int maxKeyCount, RecentChangesBudget budget) {
         this.budget = budget;

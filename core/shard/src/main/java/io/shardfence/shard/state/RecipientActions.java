@@ -152,6 +152,7 @@ public final class RecipientActions {
         if (batch.hasTable()) {
             stageTable(index, copy, batch.getTable().getId(), tableRows);
         }
+        state.mergeChecksumMarkers(batch.getChecksumMarkers());
         copy.cursor = batch.getTo();
         copy.batchCount++;
         copy.byteCount += batch.getTableRowByteCount();

@@ -2,87 +2,187 @@ package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.env.RowCheck;
+import io.shardfence.protocol.wire.ChecksumMarkers;
+import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowVersioning;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A stored value is the user's bytes, followed by the row version and one of the shard's markers. A value that was written at
- * version 0, such as by an earlier release, has neither. See journal/decisions/row-versions.md.
+ * A stored value is the user's bytes and a trailer: the row version (4 bytes), the {@link RowChecksums row's checksum} XOR that
+ * version (4), and one of the shard's checksum markers (8). A value without a marker has the {@link LegacyRowFormat}. Instances are
+ * immutable, so any thread may use them. See journal/decisions/row-checksums.md.
  */
 public final class RowFormat {
-    private final RowVersioning versioning;
-    private final int version;
-    private final byte[] trailer;
-    private final byte[][] markers;
+    /** The result of {@link #computeFingerprint} for a row that is not as it was written. */
+    static final long DAMAGED = -1;
 
-    RowFormat(RowVersioning versioning) {
+    private static final int TRAILER_BYTES = 2 * Integer.BYTES + Long.BYTES;
+
+    private final RowVersioning versioning;
+    private final ChecksumMarkers checksumMarkers;
+    private final LegacyRowFormat legacy;
+    private final long[] markers;
+
+    RowFormat(RowVersioning versioning, ChecksumMarkers checksumMarkers) {
         this.versioning = versioning;
-        version = versioning.getVersion();
-        markers = streamMarkers(versioning).map(ByteString::toByteArray).toArray(byte[][]::new);
-        trailer = version == 0
-                ? new byte[0]
-                : ByteBuffer.allocate(Integer.BYTES + Limits.ROW_MARKER_BYTES)
-                        .putInt(version)
-                        .put(versioning.getMarker().toByteArray())
-                        .array();
+        this.checksumMarkers = checksumMarkers;
+        legacy = new LegacyRowFormat(versioning);
+        markers = checksumMarkers.getMarkersList().stream()
+                .mapToLong(Long::longValue)
+                .toArray();
     }
 
     /** Returns the version that writes get. */
     public int getVersion() {
-        return version;
+        return versioning.getVersion();
     }
 
     RowVersioning getVersioning() {
         return versioning;
     }
 
+    ChecksumMarkers getChecksumMarkers() {
+        return checksumMarkers;
+    }
+
     /** Returns the format that decodes the values of this one and of {@code other}, and writes at the higher of their versions. */
     RowFormat mergeVersioning(RowVersioning other) {
-        RowVersioning newest = other.getVersion() > version ? other : versioning;
-        List<ByteString> otherMarkers = Stream.concat(streamMarkers(versioning), streamMarkers(other))
-                .distinct()
-                .filter(marker -> !marker.equals(newest.getMarker()))
-                .toList();
-        return new RowFormat(newest.toBuilder()
-                .clearOtherMarkers()
-                .addAllOtherMarkers(otherMarkers)
-                .build());
+        return new RowFormat(LegacyRowFormat.mergeVersioning(versioning, other), checksumMarkers);
     }
 
-    byte[] encodeValue(ByteString value) {
-        ByteBuffer stored = ByteBuffer.allocate(value.size() + trailer.length);
+    /** Returns the format that also accepts the rows which {@code other} describes. */
+    RowFormat mergeChecksumMarkers(ChecksumMarkers other) {
+        return withChecksumMarkers(ChecksumMarkers.newBuilder()
+                .addAllMarkers(Stream.concat(checksumMarkers.getMarkersList().stream(), other.getMarkersList().stream())
+                        .distinct()
+                        .toList())
+                .setRequired(checksumMarkers.getRequired() && other.getRequired()));
+    }
+
+    RowFormat withChecksumMarkers(ChecksumMarkers.Builder newMarkers) {
+        return new RowFormat(versioning, newMarkers.build());
+    }
+
+    /** {@code checksum} is the sender's, so damage since then is found when the row is read. */
+    byte[] encodeValue(ByteString value, int checksum) {
+        if (markers.length == 0) {
+            return legacy.encodeValue(value);
+        }
+        ByteBuffer stored = ByteBuffer.allocate(value.size() + TRAILER_BYTES);
         value.copyTo(stored);
-        return stored.put(trailer).array();
+        return stored.putInt(getVersion())
+                .putInt(checksum ^ getVersion())
+                .putLong(markers[0])
+                .array();
     }
 
-    /** Returns the user's bytes, without copying them. */
-    public ByteString decodeValue(byte[] stored) {
-        return UnsafeByteOperations.unsafeWrap(stored, 0, stored.length - (hasTrailer(stored) ? trailer.length : 0));
+    /** Returns the user's row with its checksum, or null if {@code stored} is damaged. It does not copy the value. */
+    public @Nullable Row decodeRow(RowAddress address, byte[] stored) {
+        return isIntact(StoreKeys.encodeRow(0, address), stored) ? decodeUncheckedRow(address.key(), stored) : null;
+    }
+
+    /** As {@link #decodeRow}, without the check. A legacy row gets its checksum here. */
+    Row decodeUncheckedRow(ByteString key, byte[] stored) {
+        ByteBuffer buffer = ByteBuffer.wrap(stored);
+        ByteString value = UnsafeByteOperations.unsafeWrap(stored, 0, getValueLength(stored));
+        return hasMarker(buffer)
+                ? Row.newBuilder()
+                        .setKey(key)
+                        .setValue(value)
+                        .setChecksum(decodeChecksum(buffer))
+                        .build()
+                : RowChecksums.createRow(key, value);
+    }
+
+    /** Returns the length of the user's bytes. */
+    public int getValueLength(byte[] stored) {
+        return hasMarker(ByteBuffer.wrap(stored)) ? stored.length - TRAILER_BYTES : legacy.getValueLength(stored);
     }
 
     int decodeVersion(byte[] stored) {
-        return hasTrailer(stored) ? ByteBuffer.wrap(stored).getInt(stored.length - trailer.length) : 0;
+        ByteBuffer buffer = ByteBuffer.wrap(stored);
+        return hasMarker(buffer) ? decodeVersion(buffer) : legacy.decodeVersion(stored);
     }
 
-    private boolean hasTrailer(byte[] stored) {
-        if (stored.length < trailer.length) {
+    /** Returns the check of a shard's whole store, whose own keys begin at {@code keyOffset}. Only rows have a checksum. */
+    public RowCheck createStoreCheck(int keyOffset) {
+        return (key, value) -> key.length <= keyOffset
+                || key[keyOffset] != StoreKeys.ROW
+                || computeFingerprint(key, keyOffset + StoreKeys.ID_PREFIX_BYTES, value) != DAMAGED;
+    }
+
+    boolean isIntact(byte[] rowKey, byte[] stored) {
+        return computeFingerprint(rowKey, StoreKeys.ID_PREFIX_BYTES, ByteBuffer.wrap(stored)) != DAMAGED;
+    }
+
+    /**
+     * Checks a row whose position begins at {@code positionOffset} of {@code storeKey}, and whose stored value is {@code stored} up to
+     * its limit. Returns {@link #DAMAGED}, or a number from 0 up that depends on the key, the value and the row version. Of a legacy
+     * row only the position can be checked.
+     */
+    long computeFingerprint(byte[] storeKey, int positionOffset, ByteBuffer stored) {
+        if (storeKey.length < positionOffset + Long.BYTES) {
+            return DAMAGED;
+        }
+        if (hasMarker(stored)) {
+            return matchesChecksum(storeKey, positionOffset, stored)
+                    ? (long) (decodeVersion(stored) & Integer.MAX_VALUE) << Integer.SIZE
+                            | Integer.toUnsignedLong(decodeChecksum(stored))
+                    : DAMAGED;
+        }
+        if (checksumMarkers.getRequired()
+                || StoreKeys.hasWrongPosition(storeKey, positionOffset)
+                || (hasHalfOfMarker(stored) && matchesChecksum(storeKey, positionOffset, stored))) {
+            return DAMAGED;
+        }
+        return Integer.toUnsignedLong(computeChecksum(storeKey, positionOffset, stored, stored.limit()));
+    }
+
+    private boolean hasMarker(ByteBuffer stored) {
+        return matchesMarker(stored, -1L);
+    }
+
+    /** Otherwise a flipped bit in the marker would turn the row into a legacy one, whose value includes the trailer. */
+    private boolean hasHalfOfMarker(ByteBuffer stored) {
+        return matchesMarker(stored, -1L << Integer.SIZE) || matchesMarker(stored, -1L >>> Integer.SIZE);
+    }
+
+    private boolean matchesMarker(ByteBuffer stored, long mask) {
+        if (stored.limit() < TRAILER_BYTES) {
             return false;
         }
-        for (byte[] marker : markers) {
-            if (Arrays.equals(stored, stored.length - marker.length, stored.length, marker, 0, marker.length)) {
+        long suffix = stored.getLong(stored.limit() - Long.BYTES);
+        for (long marker : markers) {
+            if (((suffix ^ marker) & mask) == 0) {
                 return true;
             }
         }
         return false;
     }
 
-    private static Stream<ByteString> streamMarkers(RowVersioning versioning) {
-        return versioning.getVersion() == 0
-                ? Stream.empty()
-                : Stream.concat(Stream.of(versioning.getMarker()), versioning.getOtherMarkersList().stream());
+    private static int decodeVersion(ByteBuffer stored) {
+        return stored.getInt(stored.limit() - TRAILER_BYTES);
+    }
+
+    private static int decodeChecksum(ByteBuffer stored) {
+        return stored.getInt(stored.limit() - TRAILER_BYTES + Integer.BYTES) ^ decodeVersion(stored);
+    }
+
+    private static boolean matchesChecksum(byte[] storeKey, int positionOffset, ByteBuffer stored) {
+        return decodeChecksum(stored)
+                == computeChecksum(storeKey, positionOffset, stored, stored.limit() - TRAILER_BYTES);
+    }
+
+    /** A store key ends in the position and the user's key, so this equals {@link RowChecksums#computeChecksum}. */
+    private static int computeChecksum(byte[] storeKey, int positionOffset, ByteBuffer stored, int valueLength) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(storeKey, positionOffset, storeKey.length - positionOffset);
+        checksum.update(stored.slice(0, valueLength));
+        return (int) checksum.getValue();
     }
 }

@@ -1,15 +1,17 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.shardfence.protocol.wire.CopyBatch;
+import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubStep;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,11 @@ public final class ScrubScan implements AutoCloseable {
             .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
 
     private final ScrubStep step;
-    private final RowSnapshot rows;
+    private final int extentsHash;
+    private final ChunkSpace space;
+    private final RowSnapshot snapshot;
+    private final RowFormat format;
+    private final RowDigester digester;
     private final ScrubDigest.Builder digest = ScrubDigest.newBuilder();
     private @Nullable RowCursor cursor;
     private int pageCount;
@@ -38,11 +44,14 @@ public final class ScrubScan implements AutoCloseable {
         if (reachesEnd(digest.hasNext() ? digest.getNext() : null)) {
             digest.setNext(step.getEnd());
         }
-        digest.setHash(extents.stream()
+        extentsHash = extents.stream()
                 .flatMap(extent -> List.of(extent.start(), extent.end()).stream())
                 .toList()
-                .hashCode());
-        rows = state.openSnapshot(extents);
+                .hashCode();
+        format = state.getRowFormat();
+        digester = new RowDigester(format, StoreKeys.ID_PREFIX_BYTES);
+        space = state.getSpace();
+        snapshot = state.openSnapshot(extents);
     }
 
     /** Returns null while pages remain. */
@@ -59,30 +68,30 @@ public final class ScrubScan implements AutoCloseable {
         return digest.getByteCount();
     }
 
-    /** {@code onRead} gets the stored rows. It never runs within the call, nor after {@link #close}. */
+    /** {@code onRead} gets the undamaged rows if the step saves them. It never runs within the call, nor after {@link #close}. */
     public void readPage(Consumer<List<Row>> onRead) {
-        rows.readRawPage(Objects.requireNonNull(cursor), step.getPageBytes(), stored -> {
-            RowPage page = RowPage.decode(stored, UnsafeByteOperations::unsafeWrap);
-            List<byte[]> keys = step.hasEnd()
-                    ? stored.keys().stream()
-                            .takeWhile(key -> !reachesEnd(StoreKeys.decodeCursor(key)))
-                            .toList()
-                    : stored.keys();
-            List<Row> pageRows = page.rows().subList(0, keys.size());
-            long byteCount = 0;
-            for (Row row : pageRows) {
-                byteCount += ChunkSamples.getRowBytes(
-                        row.getKey().size(), row.getValue().size());
+        snapshot.readRawPage(Objects.requireNonNull(cursor), step.getPageBytes(), stored -> {
+            List<Row> rows = new ArrayList<>();
+            for (int index = 0; index < stored.keys().size(); index++) {
+                byte[] key = stored.keys().get(index);
+                if (step.hasEnd() && reachesEnd(StoreKeys.decodeCursor(key))) {
+                    break;
+                }
+                byte[] value = stored.values().get(index);
+                digester.checkRow(key, ByteBuffer.wrap(value));
+                digest.setByteCount(
+                        digest.getByteCount() + ChunkSamples.getRowBytes(StoreKeys.getKeyLength(key), value.length));
+                if (step.getSavesRows()) {
+                    // A row whose only fault is its stored position passes here, and is worth saving.
+                    Optional.ofNullable(format.decodeRow(RowAddress.locate(StoreKeys.decodeKey(key), space), value))
+                            .ifPresent(rows::add);
+                }
             }
-            digest.setByteCount(digest.getByteCount() + byteCount)
-                    .setWrongPositionCount(digest.getWrongPositionCount()
-                            + keys.stream().filter(StoreKeys::hasWrongPosition).count())
-                    .setHash(digest.getHash()
-                            + BatchChecksum.computeChecksum(
-                                    CopyBatch.newBuilder().addAllRows(pageRows)));
-            cursor = reachesEnd(page.next()) ? null : findNextCursor(page.next(), stored.keys());
+            digest.setHash(extentsHash + digester.getHash()).setDamagedRowCount(digester.getDamagedRowCount());
+            RowCursor next = stored.nextKey() == null ? null : StoreKeys.decodeCursor(stored.nextKey());
+            cursor = reachesEnd(next) ? null : findNextCursor(next, stored.keys());
             pageCount++;
-            onRead.accept(pageRows);
+            onRead.accept(rows);
         });
     }
 
@@ -103,6 +112,6 @@ public final class ScrubScan implements AutoCloseable {
 
     @Override
     public void close() {
-        rows.close();
+        snapshot.close();
     }
 }

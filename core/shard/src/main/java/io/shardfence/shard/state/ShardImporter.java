@@ -45,8 +45,7 @@ public final class ShardImporter {
         RowAddress row = RowAddress.locate(key, space);
         Extent extent = Objects.requireNonNull(getOwnership().findOwnedExtent(row.chunk()));
         byte[] value = store.get(StoreKeys.encodeRow(extent.storageId(), row));
-        int rowBytes = ChunkSamples.getRowBytes(key.size(), value == null ? 0 : value.length);
-        new ChangedKeys(store).recordChange(copy, row, changeIndex, rowBytes);
+        new ChangedKeys(store).recordChange(copy, row, changeIndex, value);
     }
 
     /**

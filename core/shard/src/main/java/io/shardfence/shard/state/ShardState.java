@@ -6,6 +6,7 @@ import io.shardfence.protocol.TokenRedemptions;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.wire.ChecksumMarkers;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyGap;
 import io.shardfence.protocol.wire.CopyReport;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one shard. {@link DirectiveActions}, {@link WriteActions} and {@link RecipientActions} change
- * it, in log order; everything public here but {@link #setScrub}, {@link #redeemToken} and {@link #getHistory} only reads.
+ * it, in log order; everything public here but {@link #setScrub}, {@link #reportDamagedRow}, {@link #redeemToken} and {@link #getHistory} only reads.
  */
 public final class ShardState {
     final int shard;
@@ -78,8 +79,9 @@ public final class ShardState {
         }
         mapVersion = checkpoint.getMapVersion();
         fence = checkpoint.getFence();
-        rowFormat =
-                new RowFormat(checkpoint.hasRowVersioning() ? checkpoint.getRowVersioning() : fence.getRowVersioning());
+        rowFormat = new RowFormat(
+                checkpoint.hasRowVersioning() ? checkpoint.getRowVersioning() : fence.getRowVersioning(),
+                checkpoint.getChecksumMarkers());
         scrub = checkpoint.getScrub();
         space = new ChunkSpace(Math.max(1, fence.getChunkCount()));
         checkpoint.getGapsList().forEach(copies::recordGap);
@@ -109,6 +111,7 @@ public final class ShardState {
             ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder()
                     .setFence(fence)
                     .setRowVersioning(rowFormat.getVersioning())
+                    .setChecksumMarkers(rowFormat.getChecksumMarkers())
                     .setDeleteRecords(deleteRecords.toStored())
                     .setScrub(scrub)
                     .setMapVersion(mapVersion)
@@ -304,7 +307,7 @@ public final class ShardState {
     }
 
     public RowSnapshot openSnapshot(List<Extent> extents) {
-        return new RowSnapshot(store, space, extents, this::reportDamage);
+        return new RowSnapshot(store, space, rowFormat, extents, this::reportDamagedRow);
     }
 
     /** Returns the copy's line in a report. In states FROZEN, PREPARED and APPLIED that is a receipt. */
@@ -345,8 +348,11 @@ public final class ShardState {
         markCheckpointChanged();
     }
 
-    void reportDamage(String cause) {
-        damageListener.accept(cause);
+    /** Stops this replica from serving, because {@code reader}, such as "a GET", has met a row that is not as it was written. */
+    public void reportDamagedRow(String reader) {
+        env.tracer().hitProbe(ShardProbe.DAMAGED_ROW_READ);
+        damageListener.accept(reader
+                + " has read a row that does not match its checksum or its position; check this machine's memory");
     }
 
     void addByteCount(long byteChange) {
@@ -357,6 +363,8 @@ public final class ShardState {
         markCheckpointChanged();
         if (!isInitialized()) {
             space = new ChunkSpace(directive.getChunkCount());
+            rowFormat = rowFormat.withChecksumMarkers(
+                    ChecksumMarkers.newBuilder().setRequired(directive.hasChecksumMarker()));
         }
         fence = directive.toBuilder().clearCopies().build();
         mergeRowVersioning(directive.getRowVersioning());
@@ -367,6 +375,22 @@ public final class ShardState {
         markCheckpointChanged();
         rowFormat = rowFormat.mergeVersioning(versioning);
         deleteRecords.dropVersionsBelow(rowFormat.getVersion() - DeleteRecords.MAX_VERSION_COUNT + 1);
+    }
+
+    /** A shard without chunks takes the marker of its first donor instead, so that a cluster has very few. */
+    void adoptChecksumMarker(Directive directive) {
+        ChecksumMarkers markers = rowFormat.getChecksumMarkers();
+        if (directive.hasChecksumMarker()
+                && markers.getMarkersCount() == 0
+                && !ownership.getOwnedRanges().isEmpty()) {
+            markCheckpointChanged();
+            rowFormat = rowFormat.withChecksumMarkers(markers.toBuilder().addMarkers(directive.getChecksumMarker()));
+        }
+    }
+
+    void mergeChecksumMarkers(ChecksumMarkers markers) {
+        markCheckpointChanged();
+        rowFormat = rowFormat.mergeChecksumMarkers(markers);
     }
 
     /** Renumbers all that is kept by chunk, once the copies from before the split have ended. Rows are keyed by position, and stay. */

@@ -95,16 +95,11 @@ final class StoreKeys {
         return UnsafeByteOperations.unsafeWrap(rowKey, ROW_PREFIX_BYTES, getKeyLength(rowKey));
     }
 
-    static boolean hasWrongPosition(byte[] rowKey) {
-        return hasWrongPosition(rowKey, ID_PREFIX_BYTES);
-    }
-
     /** Returns whether the position at {@code offset} is not that of the user's key after it, so that no lookup finds the row. */
     static boolean hasWrongPosition(byte[] rowKey, int offset) {
         int keyOffset = offset + Long.BYTES;
-        return rowKey.length < keyOffset
-                || ByteBuffer.wrap(rowKey).getLong(offset)
-                        != Positions.hashKey(Arrays.copyOfRange(rowKey, keyOffset, rowKey.length));
+        return ByteBuffer.wrap(rowKey).getLong(offset)
+                != Positions.hashKey(Arrays.copyOfRange(rowKey, keyOffset, rowKey.length));
     }
 
     static int getKeyLength(byte[] rowKey) {

@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
@@ -11,6 +12,13 @@ public final class WriteActions {
 
     public WriteActions(ShardState state) {
         this.state = state;
+    }
+
+    /** Returns whether {@code write}, and each row of a bulk load, still matches the checksum from its sender. */
+    public static boolean isIntact(Operation write) {
+        return RowChecksums.isIntact(write)
+                && (!isBulkLoad(write)
+                        || BulkLoad.decodeRows(write.getValue()).stream().allMatch(RowChecksums::isIntact));
     }
 
     /** Returns UNAVAILABLE, with nothing changed, if the chunk is frozen or not owned. */
@@ -34,16 +42,18 @@ public final class WriteActions {
         }
         ResultCode code = state.writeRecords.findResult(write, extent.mapVersion());
         if (code == null) {
-            code = write.getKind() == OperationKind.OPERATION_KIND_LOAD
-                            || write.getKind() == OperationKind.OPERATION_KIND_REPLACE
-                    ? BulkLoad.insertRows(state, write)
-                    : changeRow(write, row, extent, copy);
+            code = isBulkLoad(write) ? BulkLoad.insertRows(state, write) : changeRow(write, row, extent, copy);
             state.writeRecords.add(write, row.chunk(), code);
         } else if (code != ResultCode.RESULT_CODE_STALE_EPOCH) {
             state.env.tracer().hitProbe(ShardProbe.DUPLICATE_WRITE_SUPPRESSED);
         }
         state.writeRecords.enforceLimits();
         return code;
+    }
+
+    private static boolean isBulkLoad(Operation write) {
+        return write.getKind() == OperationKind.OPERATION_KIND_LOAD
+                || write.getKind() == OperationKind.OPERATION_KIND_REPLACE;
     }
 
     private ResultCode changeRow(Operation write, RowAddress row, Extent extent, @Nullable Copy copy) {
@@ -56,9 +66,12 @@ public final class WriteActions {
         if (!matches) {
             return ResultCode.RESULT_CODE_NO_MATCH;
         }
+        int checksum = write.hasChecksum()
+                ? write.getChecksum()
+                : RowChecksums.computeChecksum(write.getKey(), write.getValue());
         byte[] value = write.getKind() == OperationKind.OPERATION_KIND_DELETE
                 ? null
-                : state.getRowFormat().encodeValue(write.getValue());
+                : state.getRowFormat().encodeValue(write.getValue(), checksum);
         if (value == null) {
             state.deleteRecords.recordDelete(state.getRowFormat().getVersion(), row);
         }
@@ -66,9 +79,7 @@ public final class WriteActions {
         state.addByteCount(growthBytes);
         if (copy != null) {
             copy.growthBytes += growthBytes;
-            int rowBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
-            state.changedKeys.recordChange(copy, row, copy.changeCount++, rowBytes);
-            copy.changeByteCount += rowBytes;
+            copy.changeByteCount += state.changedKeys.recordChange(copy, row, copy.changeCount++, value);
             copy.lastChange = state.history.recordEntry();
             state.markCheckpointChanged();
         }

@@ -32,8 +32,7 @@ class PinnedRowsTest {
                 pinned.readRows(
                         0, start, 1_000, page -> readRows.addAll(page.rows().get()));
             } else {
-                pinned.getRows()
-                        .readDecodedPage(start, 1_000, pinned.getFormat(), page -> readRows.addAll(page.rows()));
+                pinned.getRows().readDecodedPage(start, 1_000, page -> readRows.addAll(page.rows()));
             }
             scheduler.runFor(10_000);
         }
@@ -55,12 +54,8 @@ class PinnedRowsTest {
 
         try (PinnedRows pinned = new PinnedRows(state)) {
             pinned.getRows()
-                    .readIntactRows(
-                            RowCursor.getDefaultInstance(),
-                            1_000,
-                            pinned.getFormat(),
-                            page -> {},
-                            rowsBeforeDamage::addAll);
+                    .readIntactRows(RowCursor.getDefaultInstance(), 1_000, page -> {}, rowsBeforeDamage::addAll);
+
             scheduler.runFor(10_000);
         }
 

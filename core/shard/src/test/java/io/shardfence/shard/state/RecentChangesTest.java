@@ -51,6 +51,6 @@ class RecentChangesTest {
 
     private static Change createChange(int index) {
         byte[] key = ByteBuffer.allocate(Limits.MAX_KEY_BYTES).putInt(index).array();
-        return new Change(ByteString.copyFrom(key), index, key.length);
+        return new Change(ByteString.copyFrom(key), index, key.length, null);
     }
 }

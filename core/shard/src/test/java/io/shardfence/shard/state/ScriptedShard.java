@@ -47,6 +47,9 @@ public final class ScriptedShard {
     public long leadershipId;
 
     String rowMarker = "m".repeat(Limits.ROW_MARKER_BYTES);
+    /** Null applies the directives as those of data directory 7, which have none. */
+    Long checksumMarker;
+
     int chunkCount = CHUNK_COUNT;
     private long appliedIndex;
 
@@ -102,17 +105,19 @@ public final class ScriptedShard {
     }
 
     boolean directAt(long term, long directiveSequence, CopyDirective... copies) {
-        Directive directive = Directive.newBuilder()
+        Directive.Builder directive = Directive.newBuilder()
                 .setTerm(term)
                 .setSequence(directiveSequence)
                 .setChunkCount(chunkCount)
                 .setRowVersioning(
                         RowVersioning.newBuilder().setVersion(rowVersion).setMarker(ByteString.copyFromUtf8(rowMarker)))
                 .setInitialChunks(shard == 0 ? ALL_CHUNKS : ChunkRange.getDefaultInstance())
-                .addAllCopies(List.of(copies))
-                .build();
+                .addAllCopies(List.of(copies));
+        if (checksumMarker != null) {
+            directive.setChecksumMarker(checksumMarker);
+        }
         prefetchEntry(ShardEntry.newBuilder().setDirective(directive));
-        return new DirectiveActions(state).applyDirective(directive);
+        return new DirectiveActions(state).applyDirective(directive.build());
     }
 
     ResultCode writeRow(Operation.Builder operation) {
@@ -129,7 +134,10 @@ public final class ScriptedShard {
         scheduler.waitUntil(() -> !values.isEmpty(), TIMEOUT_MS);
         return values.get(0) == null
                 ? null
-                : state.getRowFormat().decodeValue(values.get(0)).toStringUtf8();
+                : state.getRowFormat()
+                        .decodeRow(RowAddress.locate(ByteString.copyFromUtf8(key), state.getSpace()), values.get(0))
+                        .getValue()
+                        .toStringUtf8();
     }
 
     public Copy getCopy(long copyId) {

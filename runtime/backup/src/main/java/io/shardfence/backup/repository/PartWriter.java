@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.BackupWorkers.CutPage;
 import io.shardfence.protocol.env.BackupWorkers.CutSource;
 import io.shardfence.protocol.wire.BackupPart;
@@ -96,6 +97,7 @@ public final class PartWriter {
                 RowCursor next = page.next();
                 request = next == null ? null : requestPage(run, next);
                 for (Row row : page.rows().get()) {
+                    checkRow(row);
                     previous = checkOrder(previous, row);
                     addRow(row);
                 }
@@ -106,6 +108,13 @@ public final class PartWriter {
                 onPage.accept(
                         WorkProgress.newBuilder().setRowCount(storedRowCount).setByteCount(scannedByteCount));
             }
+        }
+    }
+
+    private static void checkRow(Row row) throws IOException {
+        if (!RowChecksums.isIntact(row)) {
+            throw new IOException("the row of position " + Positions.formatHex(Positions.hashKey(row.getKey()))
+                    + " no longer matches its checksum; check this machine's memory");
         }
     }
 

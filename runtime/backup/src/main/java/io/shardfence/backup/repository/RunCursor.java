@@ -2,6 +2,7 @@ package io.shardfence.backup.repository;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.wire.BackupRun;
 import io.shardfence.protocol.wire.BlobReference;
 import io.shardfence.protocol.wire.BlobSpan;
@@ -76,6 +77,10 @@ final class RunCursor {
         }
         row = rows.next();
         position = getPosition(row);
+        if (!RowChecksums.isIntact(row)) {
+            throw new IOException("the row of position " + Positions.formatHex(position) + " in " + fileName
+                    + " does not match its checksum");
+        }
         return true;
     }
 

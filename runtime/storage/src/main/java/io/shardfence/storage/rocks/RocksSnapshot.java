@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.RowCheck;
 import io.shardfence.protocol.env.StorePage;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -102,18 +102,22 @@ final class RocksSnapshot implements StoreSnapshot {
             int strippedByteCount,
             byte[] newPrefix,
             long maxBytes,
-            Predicate<byte[]> isValidKey,
+            RowCheck check,
             Consumer<TableExport> onExport) {
-        List<KeyRange> checkedRanges = checkRanges(ranges);
+        TableRequest request = new TableRequest(checkRanges(ranges), strippedByteCount, newPrefix, maxBytes, check);
+        submitExport(() -> writeTable(request), onExport);
+    }
 
-        context.database().moves.recordActivity();
-        referenceCount.incrementAndGet();
-        context.threads()
-                .exporters
-                .submit(() -> runCall(() -> {
-                    Export export = writeTable(checkedRanges, strippedByteCount, newPrefix, maxBytes, isValidKey);
-                    context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
-                }));
+    @Override
+    public void checkTableRows(
+            List<KeyRange> ranges,
+            int strippedByteCount,
+            byte[] newPrefix,
+            long maxBytes,
+            RowCheck check,
+            Consumer<TableExport> onEnd) {
+        TableRequest request = new TableRequest(checkRanges(ranges), strippedByteCount, newPrefix, maxBytes, check);
+        submitExport(() -> new Export(scanTable(request, (key, value) -> key.length + value.remaining()), null), onEnd);
     }
 
     @Override
@@ -124,20 +128,38 @@ final class RocksSnapshot implements StoreSnapshot {
         }
     }
 
-    private Export writeTable(
-            List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes, Predicate<byte[]> isValidKey)
-            throws RocksDBException {
-        try (TableWriter writer = new TableWriter(context.database().exportOptions, maxBytes, context.tableFiles())) {
-            boolean[] isValid = {true};
-            byte[] nextKey = visitRows(
-                    ranges,
-                    () -> new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES),
-                    (key, cursor) -> {
-                        byte[] newKey = StoreSnapshot.replacePrefix(key, strippedByteCount, newPrefix);
-                        isValid[0] = isValidKey.test(newKey);
-                        return isValid[0] && !closed && writer.addRow(newKey, cursor);
-                    });
-            TableExport result = isValid[0] ? writer.finish(nextKey) : TableExport.FAILED;
+    private void submitExport(ExportTask task, Consumer<TableExport> onExport) {
+        context.database().moves.recordActivity();
+        referenceCount.incrementAndGet();
+        context.threads()
+                .exporters
+                .submit(() -> runCall(() -> {
+                    Export export = task.run();
+                    context.threads().runOnLogicThread(() -> deliverExport(export, onExport));
+                }));
+    }
+
+    /** The result has no file. */
+    private TableExport scanTable(TableRequest request, TableScan.Sink sink) throws RocksDBException {
+        TableScan scan = new TableScan(
+                key -> StoreSnapshot.replacePrefix(key, request.strippedByteCount(), request.newPrefix()),
+                request.maxBytes(),
+                request.check(),
+                sink,
+                context.tableFiles());
+        byte[] nextKey = visitRows(
+                request.ranges(),
+                () -> new ReadOptions().setFillCache(false).setReadaheadSize(StateDatabase.READAHEAD_BYTES),
+                (key, cursor) -> !closed && scan.visit(key, cursor));
+        return scan.hasRejectedRow()
+                ? TableExport.FAILED
+                : new TableExport(null, scan.getRowByteCount(), nextKey, false);
+    }
+
+    private Export writeTable(TableRequest request) throws RocksDBException {
+        try (TableWriter writer = new TableWriter(context.database().exportOptions)) {
+            TableExport scanned = scanTable(request, writer);
+            TableExport result = scanned.failed() ? scanned : writer.finish(scanned.rowByteCount(), scanned.nextKey());
             return new Export(result, result.table() == null ? null : FileChannel.open(writer.file.getPath()));
         } catch (IOException | UncheckedIOException e) {
             LoggerFactory.getLogger(RocksStateStore.class).warn("cannot write an export to memory: {}", e.getMessage());
@@ -209,6 +231,14 @@ final class RocksSnapshot implements StoreSnapshot {
             SnapshotViews views,
             StoreWriter writer,
             DiskTableFiles tableFiles) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record TableRequest(
+            List<KeyRange> ranges, int strippedByteCount, byte[] newPrefix, long maxBytes, RowCheck check) {}
+
+    private interface ExportTask {
+        Export run() throws RocksDBException;
+    }
 
     private record Export(TableExport result, @Nullable FileChannel channel) {}
 }

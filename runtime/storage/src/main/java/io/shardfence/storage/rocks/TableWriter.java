@@ -3,10 +3,8 @@ package io.shardfence.storage.rocks;
 import io.shardfence.protocol.ExportedFile;
 import io.shardfence.protocol.RowDigest;
 import io.shardfence.protocol.TableChecksum;
-import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.TableFile;
-import io.shardfence.storage.table.DiskTableFiles;
 import io.shardfence.storage.table.MemoryFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,9 +23,9 @@ import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
 import org.slf4j.LoggerFactory;
 
-/** Writes one export into memory. Values pass through a direct buffer, and never enter the heap. */
-final class TableWriter implements ExportedFile, AutoCloseable {
-    private static final int BUFFER_BYTES = 64 << 10;
+/** Writes one export into memory. */
+final class TableWriter implements TableScan.Sink, ExportedFile, AutoCloseable {
+    private static final int BUFFER_BYTES = TableScan.BUFFER_BYTES;
     private static final SecureRandom ID_GENERATOR = new SecureRandom();
     private static final ThreadLocal<ByteBuffer> KEY_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
@@ -37,8 +35,7 @@ final class TableWriter implements ExportedFile, AutoCloseable {
     final MemoryFile file = new MemoryFile();
 
     private final Options options;
-    private final long maxBytes;
-    private final DiskTableFiles tableFiles;
+
     private final EnvOptions fileOptions = new EnvOptions();
     private final SstFileWriter writer;
     private final RowDigest readRows = new RowDigest();
@@ -47,18 +44,11 @@ final class TableWriter implements ExportedFile, AutoCloseable {
     /** The index of the last row of each data block. */
     private final BitSet blockEnds = new BitSet();
 
-    private byte @Nullable [] lastKey;
     private int rowCount;
     private long fileByteCount;
-    private long rowByteCount;
-    private long pacedRowByteCount;
-    private long pacedFileByteCount;
-    private long pacedTimeNs = System.nanoTime();
 
-    TableWriter(Options options, long maxBytes, DiskTableFiles tableFiles) throws IOException {
-        this.maxBytes = maxBytes;
+    TableWriter(Options options) throws IOException {
         this.options = options;
-        this.tableFiles = tableFiles;
         writer = new SstFileWriter(fileOptions, options);
     }
 
@@ -68,40 +58,24 @@ final class TableWriter implements ExportedFile, AutoCloseable {
         var unused = new TableChecksum().toTableFile(ID_GENERATOR.nextLong());
     }
 
-    /** Adds the cursor's value under {@code key}, or returns false if the file must end before it. */
-    boolean addRow(byte[] key, RowCursor cursor) throws RocksDBException {
-        if (lastKey != null && StoreSnapshot.isExportComplete(rowByteCount, maxBytes, lastKey, key)) {
-            return false;
-        }
-        int valueLength = cursor.copyValue(valueBuffer);
-        if (key.length <= BUFFER_BYTES && valueLength <= BUFFER_BYTES) {
-            openWriter();
-            readRows.addRow(keyBuffer.clear().put(key).flip(), valueBuffer);
-            writer.put(keyBuffer, valueBuffer);
-            recordRow(key);
-        } else {
-            writeRow(key, cursor.getValue());
-        }
-        rowByteCount += key.length + valueLength;
-        if (rowByteCount - pacedRowByteCount >= StateDatabase.READAHEAD_BYTES) {
-            // The rows took about as many bytes on the disk as they do here.
-            tableFiles.paceRead(fileByteCount - pacedFileByteCount, System.nanoTime() - pacedTimeNs);
-            pacedTimeNs = System.nanoTime();
-            pacedRowByteCount = rowByteCount;
-            pacedFileByteCount = fileByteCount;
-        }
-        return true;
-    }
-
-    void writeRow(byte[] key, byte[] value) throws RocksDBException {
+    /** Returns the growth of the file. */
+    @Override
+    public long addRow(byte[] key, ByteBuffer value) throws RocksDBException {
         openWriter();
-        readRows.addRow(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
-        writer.put(key, value);
-        recordRow(key);
+        if (value.isDirect() && key.length <= BUFFER_BYTES) {
+            readRows.addRow(keyBuffer.clear().put(key).flip(), value);
+            writer.put(keyBuffer, value);
+        } else {
+            readRows.addRow(ByteBuffer.wrap(key), value);
+            byte[] bytes = new byte[value.remaining()];
+            value.get(bytes);
+            writer.put(key, bytes);
+        }
+        return recordRow();
     }
 
-    TableExport finish(byte @Nullable [] nextKey) throws RocksDBException {
-        if (lastKey == null) {
+    TableExport finish(long rowByteCount, byte @Nullable [] nextKey) throws RocksDBException {
+        if (rowCount == 0) {
             return TableExport.NO_ROWS;
         }
         writer.finish();
@@ -159,14 +133,14 @@ final class TableWriter implements ExportedFile, AutoCloseable {
     }
 
     /** The file grows when a row begins a new block. */
-    private void recordRow(byte[] key) throws RocksDBException {
-        long byteCount = writer.fileSize();
-        if (byteCount != fileByteCount && rowCount > 0) {
+    private long recordRow() throws RocksDBException {
+        long growthBytes = writer.fileSize() - fileByteCount;
+        if (growthBytes != 0 && rowCount > 0) {
             blockEnds.set(rowCount - 1);
         }
-        fileByteCount = byteCount;
-        lastKey = key;
+        fileByteCount += growthBytes;
         rowCount++;
+        return growthBytes;
     }
 
     /** A sequential read does not use the keys of the index, so a wrong one would hide rows only from lookups. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.protocol.RowDigest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.CompressionType;
@@ -20,16 +20,13 @@ import org.rocksdb.RocksDBException;
 class TableWriterTest {
     /** Without block checksums, a change of the finished file is like one in memory before its checksum. */
     @Test
-    void exportWhoseIndexHidesARowFailsItsVerification(@TempDir Path directory) throws IOException, RocksDBException {
-        try (StoreDriver driver = new StoreDriver(
-                        directory,
-                        (path, executor) -> SmallStores.open(path, executor, () -> SmallStores.CAPACITY_BYTES));
-                Options options = createOptionsWithoutChecksums();
-                TableWriter export = new TableWriter(options, Long.MAX_VALUE, driver.store.getTableFiles())) {
+    void exportWhoseIndexHidesARowFailsItsVerification() throws IOException, RocksDBException {
+        try (Options options = createOptionsWithoutChecksums();
+                TableWriter export = new TableWriter(options)) {
             for (int index = 1; index <= 9; index++) {
-                export.writeRow(("row-" + index).getBytes(ISO_8859_1), new byte[1_500]);
+                export.addRow(("row-" + index).getBytes(ISO_8859_1), ByteBuffer.allocate(1_500));
             }
-            assertThat(export.finish(null).failed()).isFalse();
+            assertThat(export.finish(0, null).failed()).isFalse();
             RowDigest expectedRows = Objects.requireNonNull(export.digestRows());
 
             // Each block has three rows, and stores only its first key whole. So only the index has this one.
