@@ -106,7 +106,8 @@ final class LivenessPhase {
 
     /** A node that refuses connections is revoked, so its groups must survive the crash of one more member. */
     private void restartSurvivor(SimulatedNode deadNode) {
-        List<SimulatedNode> survivors = cluster.getMembers().stream()
+        List<SimulatedNode> members = List.copyOf(cluster.getMembers());
+        List<SimulatedNode> survivors = members.stream()
                 .filter(node -> node.isCoordinator() == deadNode.isCoordinator() && node != deadNode)
                 .toList();
         // Four voters issue no proof, and each needs the answers of all others.
@@ -117,6 +118,11 @@ final class LivenessPhase {
             return;
         }
         cluster.getScheduler().runFor(REVOCATION_MS);
+        if (!members.equals(cluster.getMembers())) {
+            // A removed node never recovers, and its removal has ended the revocation.
+            restartSurvivor(deadNode);
+            return;
+        }
         SimulatedNode survivor = Draws.pickOne(random, survivors);
         cluster.getTimeline().addLine(() -> "FAULT: CRASH of " + survivor + " beside the dead " + deadNode);
         NodeFaults.crashNode(survivor).run();
