@@ -27,11 +27,12 @@ import org.slf4j.LoggerFactory;
 final class BackgroundErrors {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
     private static final Pattern TABLE_FILE_NAME = Pattern.compile("/\\d+\\.sst");
-    private static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
+    static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xff});
     private static final long DISK_FULL_DURATION_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final StoreThreads threads;
     private final Supplier<RocksDB> database;
+    private final DamagedTableSearch damagedTableSearch = new DamagedTableSearch();
     /** The key range of each damaged table file, by its name. */
     private final Map<String, KeyRange> corruptFiles = new ConcurrentHashMap<>();
     /** Also holds the damaged files that have been deleted. */
@@ -128,12 +129,15 @@ final class BackgroundErrors {
     /** Returns false if {@code error} is not damage in a table file, or if nobody listens for that. */
     boolean reportCorruption(RocksDBException error) {
         Consumer<KeyRange> listener = corruptionListener;
-        Matcher name = TABLE_FILE_NAME.matcher(String.valueOf(error.getMessage()));
-        if (listener == null || !StateDatabase.isCorruption(error.getStatus()) || !name.find()) {
+        if (listener == null || !StateDatabase.isCorruption(error.getStatus())) {
             return false;
         }
-        for (LiveFileMetaData file : database.get().getLiveFilesMetaData()) {
-            if (file.fileName().equals(name.group())) {
+        List<LiveFileMetaData> files = database.get().getLiveFilesMetaData();
+        Matcher name = TABLE_FILE_NAME.matcher(String.valueOf(error.getMessage()));
+        Set<String> damagedNames =
+                name.find() ? Set.of(name.group()) : damagedTableSearch.findFileNames(database.get(), files);
+        for (LiveFileMetaData file : files) {
+            if (damagedNames.contains(file.fileName())) {
                 // Deleting a range does not unlink a file in level 0, and no later file can be compacted past it.
                 KeyRange range =
                         file.level() == 0 ? ALL_KEYS : KeyRange.createClosed(file.smallestKey(), file.largestKey());
@@ -144,6 +148,6 @@ final class BackgroundErrors {
                 threads.runOnLogicThread(() -> listener.accept(range));
             }
         }
-        return reportedFileNames.contains(name.group());
+        return damagedNames.stream().anyMatch(reportedFileNames::contains);
     }
 }

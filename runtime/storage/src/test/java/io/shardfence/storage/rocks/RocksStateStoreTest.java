@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
@@ -261,12 +260,53 @@ class RocksStateStoreTest {
     void damagedPropertyNameFailsOnlyTheKeysOfItsFile() throws IOException {
         Throwable failure = readAfterPropertyDamage("merge.operands");
 
-        assertThat(failure).hasStackTraceContaining("properties unsorted");
-        KnownBugs.expectFailure("witness-1", () -> assertThat(failure).isInstanceOf(DamagedKeysException.class));
+        assertThat(failure).isInstanceOf(DamagedKeysException.class).hasMessageContaining("properties unsorted");
+    }
+
+    @Test
+    void damagedSequenceNumberOfAnIngestedFileFailsOnlyItsKeys() throws IOException {
+        Throwable failure = readAfterPropertyDamage("global_seqno\0\0\0", "global_seqno".length() + 2);
+
+        assertThat(failure).isInstanceOf(DamagedKeysException.class).hasMessageContaining("global seqno");
+    }
+
+    /** The last bytes of a table file hold its properties, its meta index and its footer. */
+    @Test
+    void noFlippedBitInTheMetadataOfAFileFailsAnotherFilesKeys() throws IOException {
+        Path table;
+        try (StoreDriver driver = new StoreDriver(directory, SmallStores::openWithoutReclamation)) {
+            driver.ingestRows(1, 0, 20);
+            driver.flush();
+            table = findIngestedTable(driver);
+            driver.ingestRows(2, 0, 20);
+            driver.flush();
+        }
+        byte[] content = Files.readAllBytes(table);
+        byte[] key = StoreDriver.createKey(1, 0);
+        int failureCount = 0;
+        for (int offset = content.length - 1_200; offset < content.length; offset += 19) {
+            byte[] damagedContent = content.clone();
+            damagedContent[offset] ^= (byte) (1 << (offset % Byte.SIZE));
+            Files.write(table, damagedContent);
+            try (StoreDriver driver = new StoreDriver(directory, SmallStores::openWithoutReclamation)) {
+                driver.store.setCorruptionListener(range -> {});
+                try {
+                    assertThat(driver.store.get(key)).isEqualTo(StoreDriver.createValue(0));
+                } catch (DamagedKeysException e) {
+                    failureCount++;
+                }
+                assertThat(driver.store.get(StoreDriver.createKey(2, 0))).isEqualTo(StoreDriver.createValue(0));
+            }
+        }
+        assertThat(failureCount).isGreaterThan(30);
     }
 
     /** Flips a bit of {@code text} in the properties block of an ingested file, and returns the failure of a read. */
     private Throwable readAfterPropertyDamage(String text) throws IOException {
+        return readAfterPropertyDamage(text, 0);
+    }
+
+    private Throwable readAfterPropertyDamage(String text, int byteIndex) throws IOException {
         Path table;
         try (StoreDriver driver = new StoreDriver(directory, SmallStores::openWithoutReclamation)) {
             driver.ingestRows(1, 0, 500);
@@ -276,7 +316,7 @@ class RocksStateStoreTest {
         byte[] content = Files.readAllBytes(table);
         int offset = new String(content, ISO_8859_1).lastIndexOf(text);
         assertThat(offset).isPositive();
-        content[offset] ^= 0x10;
+        content[offset + byteIndex] ^= 0x10;
         Files.write(table, content);
         try (StoreDriver driver = new StoreDriver(directory, SmallStores::openWithoutReclamation)) {
             driver.store.setCorruptionListener(range -> {});
