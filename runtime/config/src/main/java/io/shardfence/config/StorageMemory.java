@@ -2,6 +2,7 @@ package io.shardfence.config;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 
 /** Computes the memory budget of a node's state store. See docs/storage.md. */
 public final class StorageMemory {
@@ -16,11 +17,11 @@ public final class StorageMemory {
 
     private StorageMemory() {}
 
-    /** Returns the budget of {@code node}, which must run in this process. The JVM reports a cgroup's limit as the total. */
+    /** Returns the budget of {@code node}, which must run in this process. A cgroup's limit counts as the total. */
     public static long getBudgetBytes(ClusterFile file, NodeEntry node) {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return computeBudgetBytes(
-                file, node, system.getTotalMemorySize(), Runtime.getRuntime().maxMemory());
+        long totalBytes = Math.min(system.getTotalMemorySize(), ControlGroups.readMemoryLimitBytes(Path.of("/")));
+        return computeBudgetBytes(file, node, totalBytes, Runtime.getRuntime().maxMemory());
     }
 
     static long computeBudgetBytes(ClusterFile file, NodeEntry node, long totalBytes, long maxHeapBytes) {
