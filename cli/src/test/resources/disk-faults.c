@@ -7,9 +7,10 @@
  * $DISK_FAULTS/hang-reads exists, reads of table files block. While
  * $DISK_FAULTS/no-direct-io exists, O_DIRECT returns EINVAL. With slow-syncs, fdatasync takes 500 ms, and with
  * hang-large-syncs it blocks for a file above 512 KiB. With fail-ingestion-sync, the syncs of manifests return EIO from
- * the one of an ingested file's record on.
+ * the one of an ingested file's record on. With large-blocks, the file system reports blocks of 16 KiB.
  */
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -19,6 +20,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -135,3 +137,12 @@ int open64(const char *path, int flags, ...) {
 
 ssize_t pread(int, void *, size_t, off_t) __attribute__((alias("pread64")));
 int open(const char *, int, ...) __attribute__((alias("open64")));
+
+int statvfs64(const char *path, struct statvfs64 *status) {
+    int (*original)(const char *, struct statvfs64 *) = dlsym(RTLD_NEXT, "statvfs64");
+    int result = original(path, status);
+    if (result == 0 && has_fault("large-blocks")) {
+        status->f_frsize = 16384;
+    }
+    return result;
+}

@@ -123,10 +123,10 @@ final class LogRecovery {
             tailReadFailure = e;
             int endOffset = marker.getSyncedOffset(segment);
             // A buffered read also fails for the intact pages that share a folio with an unreadable one.
-            ByteBuffer intactPages = allocatePages(SyncMarker.getPageOffset(endOffset));
-            bytes = ByteBuffer.allocate(endOffset)
-                    .put(segment.readRange(0, intactPages, ExtendedOpenOption.DIRECT))
-                    .clear();
+            int pageOffset = SyncMarker.getPageOffset(endOffset);
+            ByteBuffer intactBlocks = allocateBlocks(pageOffset, getBlockBytes(segment));
+            segment.readRange(0, intactBlocks, ExtendedOpenOption.DIRECT);
+            bytes = ByteBuffer.allocate(endOffset).put(0, intactBlocks, 0, Math.min(pageOffset, intactBlocks.limit()));
         }
         marker.restorePage(segment, bytes);
         return bytes;
@@ -177,26 +177,34 @@ final class LogRecovery {
         recordSync(segment, segment.byteCount);
     }
 
-    /** Overwrites the copied page and cuts off the later ones, in whole pages, because the kernel reads a page that changes only in part. */
+    /** Overwrites the block of the copied page and cuts off the later ones, because the kernel reads a block that changes only in part. */
     private void replaceUnreadablePages(Segment segment, UnreadableBlockException readFailure) throws IOException {
-        int pageOffset = SyncMarker.getPageOffset(segment.byteCount);
-        ByteBuffer page =
-                allocatePages(SyncMarker.PAGE_BYTES).put(0, buffer, pageOffset, segment.byteCount - pageOffset);
+        int blockBytes = getBlockBytes(segment);
+        int blockOffset = segment.byteCount - segment.byteCount % blockBytes;
+        ByteBuffer block =
+                allocateBlocks(blockBytes, blockBytes).put(0, buffer, blockOffset, segment.byteCount - blockOffset);
         try (FileChannel channel =
                 FileChannel.open(segment.path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
-            channel.write(page, pageOffset);
-            channel.truncate((long) pageOffset + SyncMarker.PAGE_BYTES);
+            channel.write(block, blockOffset);
+            channel.truncate((long) blockOffset + blockBytes);
         } catch (IOException e) {
             readFailure.addSuppressed(e);
             throw readFailure;
         }
     }
 
-    /** Returns a buffer for direct I/O. {@code byteCount} is a multiple of the page size. */
-    private static ByteBuffer allocatePages(int byteCount) {
-        return ByteBuffer.allocateDirect(byteCount + 2 * SyncMarker.PAGE_BYTES)
-                .alignedSlice(SyncMarker.PAGE_BYTES)
-                .limit(byteCount);
+    /** The JDK refuses direct I/O that is not aligned to the file system's block, which can be larger than a page. */
+    private static int getBlockBytes(Segment segment) throws IOException {
+        return (int)
+                Math.max(SyncMarker.PAGE_BYTES, Files.getFileStore(segment.path).getBlockSize());
+    }
+
+    /** Returns a buffer for direct I/O, whose size is {@code byteCount} rounded up to a multiple of {@code blockBytes}. */
+    private static ByteBuffer allocateBlocks(int byteCount, int blockBytes) {
+        int alignedByteCount = (byteCount + blockBytes - 1) / blockBytes * blockBytes;
+        return ByteBuffer.allocateDirect(alignedByteCount + 2 * blockBytes)
+                .alignedSlice(blockBytes)
+                .limit(alignedByteCount);
     }
 
     /** A full disk must not prevent the start that frees it. */

@@ -105,12 +105,12 @@ final class Segment {
         }
     }
 
-    /** Reads in pieces, because the JDK keeps a direct buffer as large as a thread's largest read. */
+    /** Fills a heap buffer in pieces, because the JDK keeps a direct buffer as large as a thread's largest read. */
     private static ByteBuffer readBytes(FileChannel channel, long offset, ByteBuffer buffer) throws IOException {
         int size = buffer.limit();
         int byteCountRead = 0;
         while (buffer.position() < size && byteCountRead >= 0) {
-            buffer.limit(Math.min(size, buffer.position() + MAX_TRANSFER_BYTES));
+            buffer.limit(buffer.isDirect() ? size : Math.min(size, buffer.position() + MAX_TRANSFER_BYTES));
             try {
                 byteCountRead = channel.read(buffer, offset + buffer.position());
             } catch (ClosedChannelException e) {
