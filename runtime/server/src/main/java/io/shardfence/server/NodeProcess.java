@@ -30,6 +30,7 @@ import io.shardfence.shard.ServerNode;
 import io.shardfence.shard.state.ShardRules;
 import io.shardfence.storage.StorageException;
 import io.shardfence.storage.directory.DataDirectory;
+import io.shardfence.storage.directory.StartupReserve;
 import io.shardfence.storage.rocks.BackgroundWork;
 import io.shardfence.transport.EventLoopRuntime;
 import java.io.UncheckedIOException;
@@ -122,7 +123,11 @@ public final class NodeProcess {
         } catch (OutdatedStateException e) {
             process.haltOnFailure(StorageException.forCorruption(String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
-            process.haltOnFailure(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
+            Throwable failure = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+            if (!process.listening) {
+                FullDiskRestart.restartIfDiskIsFull(file.getDataDirectory(process.node), failure);
+            }
+            process.haltOnFailure(failure);
         }
     }
 
@@ -178,6 +183,7 @@ public final class NodeProcess {
                 node.listenHost(),
                 node.getPorts(),
                 security == null ? "" : ", with TLS");
+        new StartupReserve(directory.getPath()).createFile();
         if (node.role() == NodeEntry.Role.COORDINATOR) {
             CoordinatorWarmUp.startThread();
         }

@@ -8,17 +8,27 @@ from contextlib import suppress
 
 from regressions.cluster import Cluster
 from regressions.faults import move_to_small_disk
-from regressions.verdicts import check_promise, poll_until, wait_until
+from regressions.verdicts import check_promise, poll_until, require_setup, wait_until
 
 DISK_SIZE_MIB = 128
 # The first starts free blocks by truncating files, which can suffice for them.
 START_COUNT = 8
 
 
+def count_waits(cluster: Cluster) -> int:
+    return (cluster.directory / "logs" / "server-1.log").read_text().count("the disk is full, so the node starts again")
+
+
 def start_server(cluster: Cluster) -> subprocess.Popen[bytes]:
-    """Returns when server-1 listens or has exited."""
+    """Returns when server-1 listens, waits for space or has exited."""
+    wait_count = count_waits(cluster)
     process = cluster.start_node("server-1")
-    poll_until(lambda: process.poll() is not None or cluster.execute_pipeline([("PING",)]) == ["PONG"], 60)
+    poll_until(
+        lambda: process.poll() is not None
+        or count_waits(cluster) > wait_count
+        or cluster.execute_pipeline([("PING",)]) == ["PONG"],
+        60,
+    )
     return process
 
 
@@ -38,5 +48,6 @@ def run_case(cluster: Cluster) -> None:
         if index + 1 < START_COUNT:
             process.kill()
             process.wait()
+    require_setup(count_waits(cluster) > 0, "no start ran out of space")
     (mount_point / "filler").unlink()
     wait_until(cluster.can_read_row, "the row that was written before the disk filled")
