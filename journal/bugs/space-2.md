@@ -5,12 +5,13 @@
 **Cause.** A source drops a stalled snapshot after a budget of writes, because the snapshot keeps overwritten rows. The receiver takes the next offer, deletes what it had, and fills its disk again.
 That costs paced bandwidth, and no row. The coordinator moves the replica if another server has space.
 
-**Open.** These were considered by reasoning, and none was built.
+**Fix.** When a file is refused for lack of space, `RebuildSpaceCheck` records its compression ratio and the free space. The receiver still takes each later offer, so its log goes on, but it fetches only if the
+offered rows at that ratio fit into the space that has become free since. In case the estimate is wrong, it tries anyway after 10 minutes, and then at doubling intervals up to 6 hours. A restart forgets the record.
 
-| Option | Why not |
+| Other option, by reasoning | Why not |
 |---|---|
 | Refuse offers that are larger than what fit | An offer is also how a replica behind the log begins to accept entries again. Two such followers would leave the shard without a quorum for the deletions and moves that free their disks. |
 | Keep the stalled snapshot | The source's disk fills with overwritten rows, and the log grows for the receiver. |
-| Take the offer, and fetch nothing while the estimate does not fit | The compression ratio is known only from fetched files, so a wrong estimate could block a rebuild that fits. With a periodic retry, it only lowers the rate. |
+| The offer carries the source's size on disk | That size includes old versions, so it could delay a first attempt that fits. The receiver's own record delays nothing until a file has really been refused, and needs no new field. |
 
-**Test.** `FullDiskTest.snapshotThatDoesNotFitIsNotFetchedAgain`, expected to fail.
+**Test.** `FullDiskTest.snapshotThatDoesNotFitIsNotFetchedAgain`, which also checks that the rebuild ends once the disk has grown.

@@ -26,6 +26,7 @@ final class IncomingSnapshot {
 
     private final RaftGroup group;
     private final HostContext host;
+    private final RebuildSpaceCheck spaceCheck;
     private final Runnable onIngested;
     private final ByteString endKey;
     private final long sessionId;
@@ -47,10 +48,12 @@ final class IncomingSnapshot {
     private long noSpaceUntilMs = Long.MIN_VALUE;
 
     /** {@code onIngested} runs after the last table is ingested. */
-    IncomingSnapshot(RaftRebuild record, RaftGroup group, HostContext host, Runnable onIngested) {
+    IncomingSnapshot(
+            RaftRebuild record, RaftGroup group, HostContext host, RebuildSpaceCheck spaceCheck, Runnable onIngested) {
         this.record = record;
         this.group = group;
         this.host = host;
+        this.spaceCheck = spaceCheck;
         this.onIngested = onIngested;
         endKey = ByteString.copyFrom(StorageFormat.getGroupEnd(group.id));
         sessionId = host.environment.random().nextLong();
@@ -117,6 +120,11 @@ final class IncomingSnapshot {
     /** {@code offeredTables} may be outdated, so only those that continue the known ones count. */
     void onTables(List<RaftSnapshotPage> offeredTables) {
         lastHeardMs = host.getNowMs();
+        if (tables.isEmpty()
+                && record.getIngestedByteCount() == 0
+                && !spaceCheck.canBeginFetching(record.getTransferId(), record.getRowByteCount())) {
+            noSpaceUntilMs = lastHeardMs + NO_SPACE_DELAY_MS;
+        }
         for (RaftSnapshotPage table : offeredTables) {
             ByteString nextKey = tables.isEmpty()
                     ? record.getNextKey()
@@ -245,6 +253,7 @@ final class IncomingSnapshot {
         @Override
         public void onNoSpace() {
             noSpaceUntilMs = host.getNowMs() + NO_SPACE_DELAY_MS;
+            spaceCheck.recordRefusal(record.getTransferId(), compressionRatio);
             discardFromHere();
         }
 

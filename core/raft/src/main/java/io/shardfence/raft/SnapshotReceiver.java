@@ -34,6 +34,7 @@ final class SnapshotReceiver {
 
     private final RaftGroup group;
     private final HostContext host;
+    private final RebuildSpaceCheck spaceCheck;
     private Phase phase = Phase.IDLE;
     private Purpose purpose = Purpose.FETCH_ROWS;
     /** The present or last transfer, as of its offer. */
@@ -79,6 +80,7 @@ final class SnapshotReceiver {
     SnapshotReceiver(RaftGroup group, HostContext host, RaftRebuild storedRecord) {
         this.group = group;
         this.host = host;
+        spaceCheck = new RebuildSpaceCheck(host);
         record = storedRecord;
     }
 
@@ -402,13 +404,14 @@ final class SnapshotReceiver {
 
     private void startReceiving() {
         phase = Phase.RECEIVING;
-        snapshot = new IncomingSnapshot(record, group, host, this::installSnapshot);
+        snapshot = new IncomingSnapshot(record, group, host, spaceCheck, this::installSnapshot);
         snapshot.onTick();
         group.requestFlush();
     }
 
     private void installSnapshot() {
         endTransfer(Phase.INSTALLING);
+        spaceCheck.reset();
         group.applier.saveRecord(null);
         runWhenFlushed(() -> {
             LOG.info("node {} has rebuilt group {} in {} ms", host.nodeId, group.id, host.getNowMs() - requestStartMs);

@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeTableFiles;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.OperationKind;
@@ -107,7 +106,12 @@ class FullDiskTest {
 
         long repeatedByteCount =
                 follower.getRaftHost().getTransfers().getStatistics().receivedByteCount() - firstByteCount;
-        KnownBugs.expectFailure("space-2", () -> assertThat(repeatedByteCount).isLessThan(CAPACITY_BYTES / 2));
+        assertThat(repeatedByteCount).isLessThan(CAPACITY_BYTES / 2);
+
+        follower.getDisk().setCapacity(100 * CAPACITY_BYTES);
+        simulation.waitUntil(
+                "the rebuild has ended",
+                () -> follower.getRaftHost().describeRebuilds().isEmpty());
     }
 
     @Test
