@@ -4,7 +4,7 @@ from collections import Counter
 from pathlib import Path
 
 UNUSABLE_STORES_MESSAGE = "the node moves its stores to"
-DAMAGED_STORES_MESSAGE = "the node deletes its damaged stores"
+DAMAGED_STORES_MESSAGE = "the node discards its damaged stores"
 
 
 def list_unexpected_replacements(log_directory: Path, allowed: Counter[tuple[str, str]]) -> list[str]:

@@ -44,8 +44,9 @@ class StoreReplacementTest {
         assertAllReplicasAreWhole();
     }
 
-    @Test
-    void unreadablePageOfAnInterruptedCommitLosesNoRow() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadablePageOfAnInterruptedCommitLosesNoRow(boolean hasLargeBlocks) throws Exception {
         TestRows.writeRows(cluster, rows);
         waitUntilHealthy();
         cluster.killNode("server-2");
@@ -53,7 +54,11 @@ class StoreReplacementTest {
         byte[] marker = Files.readAllBytes(cluster.findLargestFile("server-2", "log", ".synced"));
         int syncedOffset = ByteBuffer.wrap(marker).getInt(Integer.BYTES);
         FaultyDisk disk = new FaultyDisk(cluster);
-        disk.addBadBlock(segment, syncedOffset);
+        int blockBytes = FaultyDisk.LARGE_BLOCK_BYTES;
+        disk.addBadBlock(segment, hasLargeBlocks ? (syncedOffset / blockBytes + 1) * blockBytes : syncedOffset);
+        if (hasLargeBlocks) {
+            disk.reportLargeBlocks();
+        }
         disk.repairBlocksOnWrite();
 
         disk.startNodes().expectExitCode(0);
@@ -175,7 +180,7 @@ class StoreReplacementTest {
         TestRows.writeRows(cluster, rows);
         assertThat(cluster.readLog("server-2")).doesNotContain("restarts");
         cluster.signalNode("server-3", "CONT");
-        waitForLogLine("server-2", "deletes its damaged stores and restarts");
+        waitForLogLine("server-2", "discards its damaged stores and restarts");
         assertAllReplicasAreWhole();
         TestCluster.waitUntil(
                 "server-2 counts the replacement",

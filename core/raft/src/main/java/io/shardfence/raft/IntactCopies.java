@@ -17,7 +17,7 @@ final class IntactCopies {
     /** A peer may be damaged while this node waits for its other groups. Renewals keep the peer's verification in force. */
     private static final long RENEWAL_INTERVAL_MS = 5_000;
 
-    private static final long OFFER_LIFETIME_MS = 3 * RENEWAL_INTERVAL_MS;
+    static final long OFFER_LIFETIME_MS = 3 * RENEWAL_INTERVAL_MS;
 
     private final RaftGroup group;
     private final HostContext host;
@@ -55,6 +55,12 @@ final class IntactCopies {
     void clearOffers() {
         offers.clear();
         latestOfferedState = RaftAppliedState.getDefaultInstance();
+    }
+
+    /** Makes each offer count again only after its peer has renewed it. */
+    void expireOffers() {
+        offers.replaceAll(
+                (peer, offer) -> new Offer(offer.incarnation(), host.getNowMs() - OFFER_LIFETIME_MS, offer.position()));
     }
 
     boolean hasOffers() {

@@ -3,6 +3,7 @@ package io.shardfence.raft;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.env.DamagedStores;
+import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.wire.RaftAppliedState;
 import io.shardfence.protocol.wire.RaftCheckpoint;
 import io.shardfence.protocol.wire.RaftHardState;
@@ -11,17 +12,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are deleted only
- * after peers have shown that they hold every row. See journal/decisions/store-replacement.md.
+ * Repairs damage that no single replica's rebuild removes, by a restart with empty stores. Damaged stores are discarded only
+ * after peers have shown that they hold every row, and deleted when the rebuild has ended or needs their space. See journal/decisions/store-replacement.md.
  */
 final class StoreReplacement {
     private static final Logger LOG = LoggerFactory.getLogger(StoreReplacement.class);
     private static final long CHECK_INTERVAL_MS = 250;
+    private static final long FIRST_CONFIRMATION_TIMEOUT_MS = 1_500;
 
     /** It also limits the rate of restarts on a disk whose reads fail intermittently. */
     private static final long VERIFICATION_INTERVAL_MS = 15_000;
@@ -36,6 +39,12 @@ final class StoreReplacement {
     private Phase phase = Phase.NO_KEPT_STORES;
     private long nextVerificationMs;
     private boolean deletionPrevented;
+    private boolean mayHaveDiscardedStores = true;
+
+    /** Until this time, all offers that count have arrived since {@link #confirmOffers} asked for them. */
+    private long confirmationDeadlineMs = Long.MIN_VALUE;
+
+    private long confirmationTimeoutMs = FIRST_CONFIRMATION_TIMEOUT_MS;
 
     private enum Phase {
         NO_KEPT_STORES,
@@ -124,22 +133,59 @@ final class StoreReplacement {
         }
         if (phase == Phase.KEEPING_STORES) {
             checkKeptStores();
-        } else if (phase == Phase.NO_KEPT_STORES
-                && host.storeDamaged
-                && assignedGroups.get().orElseGet(() -> List.copyOf(host.groups.keySet())).stream()
-                        .map(group -> host.groups.get((int) group))
-                        .filter(Objects::nonNull)
-                        .allMatch(StoreReplacement::prepareToDiscard)) {
-            LOG.warn("all other replicas are intact, so the node deletes its damaged stores and restarts");
+        } else if (phase == Phase.NO_KEPT_STORES && host.storeDamaged) {
+            checkRunningStores();
+        } else if (phase == Phase.NO_KEPT_STORES && mayHaveDiscardedStores) {
+            checkDiscardedStores();
+        }
+    }
+
+    private void checkRunningStores() {
+        boolean hasAllOffers = assignedGroups.get().orElseGet(() -> List.copyOf(host.groups.keySet())).stream()
+                .map(group -> host.groups.get((int) group))
+                .filter(Objects::nonNull)
+                .allMatch(StoreReplacement::prepareToDiscard);
+        if (hasAllOffers && confirmOffers()) {
+            LOG.warn("all other replicas are intact, so the node discards its damaged stores and restarts");
             stores.restartWithEmptyStores();
         }
     }
 
-    private void checkKeptStores() {
-        if (assignedGroups
+    /** A peer may have met damage since its offer. Returns false, and asks all peers again, unless that has just been done. */
+    private boolean confirmOffers() {
+        if (host.getNowMs() < confirmationDeadlineMs) {
+            return true;
+        }
+        confirmationDeadlineMs = host.getNowMs() + confirmationTimeoutMs;
+        // Slow disks of the peers must not prevent the repair for good.
+        confirmationTimeoutMs = Math.min(2 * confirmationTimeoutMs, IntactCopies.OFFER_LIFETIME_MS);
+        host.groups.values().forEach(group -> group.intactCopies.expireOffers());
+        return false;
+    }
+
+    private void checkDiscardedStores() {
+        DiskUsage usage = host.stateStore.getDiskUsage();
+        if (usage.freeBytes() < usage.getMarginBytes() || holdsForAllGroups(this::isRebuilt)) {
+            mayHaveDiscardedStores = false;
+            stores.deleteDiscardedStores();
+        }
+    }
+
+    private boolean holdsForAllGroups(Predicate<RaftGroup> condition) {
+        return assignedGroups
                 .get()
-                .filter(groups -> groups.stream().allMatch(this::hasIntactCopy))
-                .isPresent()) {
+                .filter(ids -> ids.stream()
+                        .map(id -> host.groups.get((int) id))
+                        .allMatch(group -> group != null && condition.test(group)))
+                .isPresent();
+    }
+
+    private boolean isRebuilt(RaftGroup group) {
+        return group.recovery.hasAppliedRecoveredLog() && !group.snapshotReceiver.needsSnapshot();
+    }
+
+    private void checkKeptStores() {
+        if (holdsForAllGroups(group -> group.intactCopies.hasAnyCopy()) && confirmOffers()) {
             phase = Phase.RELEASING_STORES;
             stores.releaseKeptStores(this::onStoresReleased);
         } else if (host.getNowMs() >= nextVerificationMs && hasOnlyEmptyLogs()) {
@@ -155,6 +201,7 @@ final class StoreReplacement {
         phase = Phase.NO_KEPT_STORES;
         host.storeDamaged = false;
         keptCommits.clear();
+        mayHaveDiscardedStores = true;
         host.groups.values().forEach(group -> group.intactCopies.clearOffers());
     }
 
@@ -178,11 +225,6 @@ final class StoreReplacement {
     /** The first entry is the same on all founders. */
     private boolean hasOnlyEmptyLogs() {
         return host.groups.values().stream().allMatch(group -> group.log.getLastIndex() <= 1);
-    }
-
-    private boolean hasIntactCopy(int group) {
-        return host.groups.containsKey(group)
-                && host.groups.get(group).intactCopies.hasAnyCopy();
     }
 
     /** Stops the replica, and returns whether every other voter has an intact copy, so that it may lose its disk. */

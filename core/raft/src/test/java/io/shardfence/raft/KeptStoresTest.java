@@ -9,6 +9,7 @@ import io.shardfence.fakes.FakeLogStore;
 import io.shardfence.protocol.RecoveryAdvice;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.OutdatedStateException;
+import io.shardfence.protocol.wire.RaftMessage;
 import io.shardfence.protocol.wire.WaitingGroup;
 import io.shardfence.protocol.wire.WaitingReplica;
 import java.util.List;
@@ -284,6 +285,46 @@ class KeptStoresTest {
 
         cluster.network.unblockAllLinks();
         expectProgress();
+    }
+
+    @Test
+    void offerOfAPeerThatIsDamagedSinceDoesNotReleaseTheStores() {
+        damageStores(2);
+        cluster.waitUntil(() -> cluster.getNode(2).disk.getKeptDisk() == null);
+        expectProgress();
+        FakeDisk disk = cluster.getNode(2).disk;
+        Runnable restoreReplies = cluster.dropMessages(
+                (sender, receiver, message) -> sender == 3 && receiver == 2 && message.hasSnapshotReply());
+        List<RaftMessage> offers = cluster.recordMessages((sender, receiver, message) ->
+                sender == 1 && receiver == 2 && message.getSnapshotReply().hasState());
+        cluster.getNode(2).host.markStoreDamaged();
+        cluster.waitUntil(() -> !offers.isEmpty());
+        cluster.scheduler.runFor(100);
+
+        cluster.getNode(1).host.markStoreDamaged();
+        cluster.getReplica(1).requestRebuild();
+        restoreReplies.run();
+        cluster.scheduler.runFor(60_000);
+
+        assertThat(cluster.getNode(2).disk).isSameAs(disk);
+    }
+
+    @Test
+    void discardedStoresStayUntilTheRebuildHasEnded() {
+        cluster.commitCommands(100);
+        compactLogs();
+        Runnable restorePulls = cluster.dropMessages(
+                (sender, receiver, message) -> message.getSnapshotRequest().hasPull());
+        damageStores(2);
+        FakeDisk disk = cluster.getNode(2).disk;
+        cluster.waitUntil(() -> disk.getKeptDisk() == null);
+        cluster.scheduler.runFor(30_000);
+        assertThat(disk.hasDiscardedStores()).isTrue();
+
+        restorePulls.run();
+
+        cluster.waitUntil(() -> !disk.hasDiscardedStores());
+        assertThat(cluster.getNode(2).host.describeRebuilds()).isEmpty();
     }
 
     @Test

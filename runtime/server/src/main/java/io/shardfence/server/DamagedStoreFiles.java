@@ -72,6 +72,11 @@ final class DamagedStoreFiles implements DamagedStores {
     }
 
     @Override
+    public void deleteDiscardedStores() {
+        startThread(() -> runFileTask("cannot delete the discarded stores", stores::deleteDiscardedStores));
+    }
+
+    @Override
     public void restartWithKeptStores() {
         restartAfter(stores::requestRestoration);
     }
@@ -86,8 +91,8 @@ final class DamagedStoreFiles implements DamagedStores {
             Path archive = stores.archiveKeptStores();
             LOG.warn("{} may hold writes that the cluster went on without; the node never deletes it", archive);
         } else {
-            stores.deleteKeptStores();
-            LOG.info("deleted {}, because each of its groups has an intact replica", stores.getKeptPath());
+            stores.discardKeptStores();
+            LOG.info("discarded {}, because each of its groups has an intact replica", stores.getKeptPath());
         }
     }
 

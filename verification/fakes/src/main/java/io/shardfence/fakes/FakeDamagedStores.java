@@ -68,7 +68,13 @@ public final class FakeDamagedStores implements DamagedStores {
     @Override
     public void releaseKeptStores(Runnable onReleased) {
         disk.releaseKeptDisk();
+        disk.setHasDiscardedStores(disk.getArchivedDisk() == null);
         disk.scheduleTableOperation(process, onReleased);
+    }
+
+    @Override
+    public void deleteDiscardedStores() {
+        disk.setHasDiscardedStores(false);
     }
 
     @Override
@@ -80,7 +86,9 @@ public final class FakeDamagedStores implements DamagedStores {
     @Override
     public void restartWithEmptyStores() {
         process.crash();
-        restartOnDisk.accept(disk.createEmptyDisk());
+        FakeDisk emptyDisk = disk.createEmptyDisk();
+        emptyDisk.setHasDiscardedStores(true);
+        restartOnDisk.accept(emptyDisk);
     }
 
     private FakeDisk getKeptDisk() {

@@ -49,6 +49,7 @@ public final class FakeDisk implements HistoryStore {
     private @Nullable FakeDisk keptDisk;
     private @Nullable FakeDisk archivedDisk;
     private boolean archivesKeptDisk;
+    private boolean hasDiscardedStores;
     private long minSyncDelayUs = 200;
     private long maxSyncDelayUs = 1_000;
     private boolean congested;
@@ -118,6 +119,15 @@ public final class FakeDisk implements HistoryStore {
         FakeDisk empty = new FakeDisk(scheduler);
         empty.setSyncDelayUs(minSyncDelayUs, maxSyncDelayUs);
         return empty;
+    }
+
+    /** Returns whether replaced stores wait for their deletion. They take no space here. */
+    public boolean hasDiscardedStores() {
+        return hasDiscardedStores;
+    }
+
+    void setHasDiscardedStores(boolean hasStores) {
+        hasDiscardedStores = hasStores;
     }
 
     void preventDeletionOfKeptDisk() {

@@ -17,16 +17,19 @@ public interface DamagedStores {
     /** Reads the kept stores completely. {@code onIntact} gets their records if it met no damage, and {@code onEnd} follows. */
     void verifyKeptStores(KeyRange stateRange, Consumer<Records> onIntact, Runnable onEnd);
 
-    /** Durably makes {@link #releaseKeptStores} rename the kept stores instead of deleting them. */
+    /** Durably makes {@link #releaseKeptStores} rename the kept stores instead of discarding them. */
     void preventDeletion();
 
-    /** Deletes the kept stores. Afterwards {@link #hasKeptStores} is false. */
+    /** Discards the kept stores. Afterwards {@link #hasKeptStores} is false. */
     void releaseKeptStores(Runnable onReleased);
+
+    /** Deletes the discarded stores, if there are any. They stay until this call if the disk has the space for a rebuild too. */
+    void deleteDiscardedStores();
 
     /** Deletes the present stores, and restarts the node on the kept ones. */
     void restartWithKeptStores();
 
-    /** Deletes the present stores, and restarts the node. */
+    /** Discards the present stores, and restarts the node. */
     void restartWithEmptyStores();
 
     /**

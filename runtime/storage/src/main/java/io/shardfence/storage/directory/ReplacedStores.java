@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * Replaces the log and the state store of a data directory by empty ones. A running node only makes the request, by creating
@@ -89,8 +90,13 @@ public final class ReplacedStores {
         return archive;
     }
 
-    public void deleteKeptStores() throws IOException {
+    public synchronized void discardKeptStores() throws IOException {
+        deleteDiscardedStores();
         renameIfPresent(keptPath, discardedPath);
+        deleteDiscardedStoresIfSpaceIsShort();
+    }
+
+    public synchronized void deleteDiscardedStores() throws IOException {
         DurableFiles.deleteDirectory(discardedPath);
     }
 
@@ -98,12 +104,28 @@ public final class ReplacedStores {
     boolean completeRequests() throws IOException {
         boolean replacesStores =
                 Files.exists(directory.resolve(KEEP_REQUEST)) || Files.exists(directory.resolve(DELETE_REQUEST));
-        DurableFiles.deleteDirectory(discardedPath);
         restoreStores(directory.resolve(RESTORE_REQUEST));
         moveStores(directory.resolve(KEEP_REQUEST), keptPath);
-        moveStores(directory.resolve(DELETE_REQUEST), discardedPath);
-        DurableFiles.deleteDirectory(discardedPath);
+        if (Files.exists(directory.resolve(DELETE_REQUEST))) {
+            deleteDiscardedStores();
+            moveStores(directory.resolve(DELETE_REQUEST), discardedPath);
+        }
+        deleteDiscardedStoresIfSpaceIsShort();
         return replacesStores;
+    }
+
+    /** The rebuild needs the size of the stores again, and must not make the disk look full to the coordinator. */
+    private void deleteDiscardedStoresIfSpaceIsShort() throws IOException {
+        if (!Files.isDirectory(discardedPath)) {
+            return;
+        }
+        long byteCount;
+        try (Stream<Path> paths = Files.walk(discardedPath)) {
+            byteCount = paths.mapToLong(path -> path.toFile().length()).sum();
+        }
+        if (directory.toFile().getUsableSpace() < 2 * byteCount) {
+            deleteDiscardedStores();
+        }
     }
 
     private void restoreStores(Path request) throws IOException {

@@ -212,6 +212,19 @@ class ReplacedStoresTest {
     }
 
     @Test
+    void discardedStoresOutlastRestartsUntilTheirDeletion() throws IOException {
+        ReplacedStores stores = new ReplacedStores(path);
+        stores.requestReplacement(false);
+        openDirectory().close();
+        openDirectory().close();
+        assertThat(listFiles("discarded/state", ".sst")).isNotEmpty();
+
+        stores.deleteDiscardedStores();
+
+        assertThat(path.resolve("discarded")).doesNotExist();
+    }
+
+    @Test
     void onlyTheStartThatReplacesTheStoresReportsIt() throws IOException {
         new ReplacedStores(path).requestReplacement(false);
 
