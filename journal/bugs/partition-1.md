@@ -13,8 +13,18 @@ The server keeps asking its former peers after its last replica has moved. Other
 |---|---|
 | The server declares itself stalled | It cannot tell dead peers from cut links. |
 | The leaders' reports of unreachable members decide | They end with the server's last replica. |
-| Give up a server of which any one replica is cut off | A split into two halves would condemn nearly every server. That case needs a planner that knows the links, and is not covered. |
+| Give up a server of which any one replica is cut off | A split into two halves would condemn nearly every server. Such a replica is repaired by itself, as described below. |
 
 **Cost.** An isolated server sends two more heartbeats a second to each peer.
 
-**Tests.** `StalledServerTest.serverThatReachesOnlyTheCoordinatorsIsRepaired`, `serverWithOneWayLinksGetsNoReplicaUntilTheyHeal` and `noServerIsRepairedIfAllLinksBetweenServersAreCut`.
+## One replica that is cut off
+
+A server that still reached some peers was not repaired, even if one of its replicas reached none. That shard had no spare for as long as the links were down, and the planner did not know it.
+
+Each shard's leader now reports for how long it has had no two-way link with a member. After the repair timeout, and at least 10 s, `UnreachableReplicas` has that one replica replaced as if its server were lost.
+The leader measures the time because the coordinators' leader may change every 3 s, and a timer there would never expire. At most 8 shards are repaired in this way at a time, since a split of the network cuts off a replica of most.
+
+The planner does not know the links, so the successor can be cut off too, and evenness can later choose the same server again. Either is replaced after another timeout, while the shard keeps its voters.
+Barring such a server from new replicas for a while was rejected by reasoning: if the fault is the leader's, healthy servers are barred, and in a small cluster that blocks real repairs.
+
+**Tests.** `replicaThatReachesNoPeerIsRepairedWhileItsServerKeepsTheOthers`, `StalledServerTest.serverThatReachesOnlyTheCoordinatorsIsRepaired`, `serverWithOneWayLinksGetsNoReplicaUntilTheyHeal` and `noServerIsRepairedIfAllLinksBetweenServersAreCut`.

@@ -139,7 +139,7 @@ final class HostContext {
             outOfSpace = false;
         } else if (!outOfSpace) {
             DiskUsage usage = stateStore.getDiskUsage();
-            outOfSpace = usage.freeBytes() <= usage.reserveBytes() / 2;
+            outOfSpace = usage.isOutOfSpace();
         }
         return outOfSpace;
     }

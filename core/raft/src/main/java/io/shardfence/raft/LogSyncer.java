@@ -8,10 +8,13 @@ import java.util.List;
 final class LogSyncer {
     private static final int MAX_PENDING_SYNCS = 64;
     static final long DISK_HANG_TIMEOUT_MS = 2_000;
+    private static final long MAX_IDLE_MS = 10_000;
 
     private final HostContext host;
     private final GroupQueue groups = new GroupQueue();
     private final LongArrayFIFOQueue startTimesMs = new LongArrayFIFOQueue();
+
+    private long lastSyncTimeMs;
 
     LogSyncer(HostContext host) {
         this.host = host;
@@ -20,6 +23,16 @@ final class LogSyncer {
     void request(RaftGroup group) {
         groups.add(group);
         host.turns.request();
+    }
+
+    /** Saves one hard state again if the log has been idle, because a disk shows a hang only when it is written. */
+    void probeIdleDisk() {
+        if (!host.sealed
+                && startTimesMs.isEmpty()
+                && host.getNowMs() - lastSyncTimeMs >= MAX_IDLE_MS
+                && !host.stateStore.getDiskUsage().isOutOfSpace()) {
+            host.groups.values().stream().findFirst().ifPresent(RaftGroup::saveState);
+        }
     }
 
     boolean isDiskHung() {
@@ -32,7 +45,8 @@ final class LogSyncer {
         }
         List<Runnable> completions = new ArrayList<>();
         groups.drain(group -> completions.add(group.prepareSync()));
-        startTimesMs.enqueue(host.getNowMs());
+        lastSyncTimeMs = host.getNowMs();
+        startTimesMs.enqueue(lastSyncTimeMs);
         host.logStore.sync(() -> {
             host.slowness.recordSync(host.getNowMs() - startTimesMs.dequeueLong());
             completions.forEach(Runnable::run);

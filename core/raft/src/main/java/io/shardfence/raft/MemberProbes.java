@@ -4,6 +4,8 @@ import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Tells which members of a led group can acknowledge a write, from recent traffic or from an entry written for it. */
@@ -15,6 +17,7 @@ final class MemberProbes {
     private final RaftGroup group;
     private final HostContext host;
     private final ArrayDeque<Probe> probes = new ArrayDeque<>();
+    private final Map<Integer, Long> unlinkedSinceMsByNode = new TreeMap<>();
 
     private record Probe(long index, long deadlineMs, Consumer<GroupHealth> callback) {}
 
@@ -53,6 +56,7 @@ final class MemberProbes {
     }
 
     private GroupHealth describeMembers(long requiredIndex) {
+        unlinkedSinceMsByNode.keySet().retainAll(group.log.memberships.getNodes());
         GroupHealth.Builder health = GroupHealth.newBuilder().setGroup(group.id).setTerm(group.getTerm());
         for (int node : group.log.memberships.getNodes()) {
             MemberHealth.Builder member = MemberHealth.newBuilder()
@@ -60,6 +64,7 @@ final class MemberProbes {
                     .setVoter(group.getVoters().contains(node))
                     .setState(getState(node, requiredIndex));
             if (node != host.nodeId) {
+                member.setUnlinkedS((int) (measureUnlinkedMs(node) / 1000));
                 host.peers.getSuspectedPeers(node).stream()
                         .filter(peer -> peer != host.nodeId && group.getVoters().contains(peer))
                         .forEach(member::addSuspectedMembers);
@@ -77,6 +82,15 @@ final class MemberProbes {
             health.addMembers(member);
         }
         return health.build();
+    }
+
+    /** It counts from the first description in which the link was down, so it relies on the regular ones of the heartbeats. */
+    private long measureUnlinkedMs(int node) {
+        if (host.peers.isLinked(node)) {
+            unlinkedSinceMsByNode.remove(node);
+            return 0;
+        }
+        return host.getNowMs() - unlinkedSinceMsByNode.computeIfAbsent(node, unused -> host.getNowMs());
     }
 
     private ReplicaState getState(int node, long requiredIndex) {

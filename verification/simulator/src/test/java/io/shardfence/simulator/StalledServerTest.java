@@ -68,6 +68,16 @@ class StalledServerTest {
     }
 
     @Test
+    void diskThatHangsWhileNobodyWritesIsRepaired() {
+        SimulatedNode server = startCluster(30_000);
+        simulation.getScheduler().runFor(60_000);
+
+        NodeFaults.stallDisk(server, FAULT_DURATION_MS);
+
+        simulation.waitUntil("the server has no replica", () -> !hasReplica(server));
+    }
+
+    @Test
     void serverThatReachesOnlyTheCoordinatorsIsRepaired() {
         long repairTimeoutMs = 30_000;
         SimulatedNode server = startCluster(repairTimeoutMs);
@@ -107,6 +117,31 @@ class StalledServerTest {
 
         cluster.getNetwork().unblockAllLinks();
         simulation.waitUntil("the server has a replica", () -> hasReplica(server));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatReachesNoPeerIsRepairedWhileItsServerKeepsTheOthers(boolean isOneWay) {
+        startCluster(30_000);
+        List<Integer> replicas = cluster.getTopology().getShards(0).getReplicasList();
+        SimulatedNode server = cluster.getNode(replicas.get(2));
+        for (int peer : replicas.subList(0, 2)) {
+            cluster.getNetwork().blockLink(peer, server.getId());
+            if (!isOneWay) {
+                cluster.getNetwork().blockLink(server.getId(), peer);
+            }
+        }
+        simulation.runOperations(OperationType.SET, simulation.getAllKeys());
+        simulation.getScheduler().runFor(15_000);
+        assertThat(cluster.getTopology().getShards(0).getReplicasList()).isEqualTo(replicas);
+
+        simulation.waitUntil(
+                "shard 0 has another replica",
+                () -> !cluster.getTopology().getShards(0).getReplicasList().contains(server.getId()));
+
+        assertThat(cluster.getTopology().getShards(0).getReplicasList()).hasSize(3);
+        assertThat(hasReplica(server)).isTrue();
+        simulation.checkHistory();
     }
 
     @Test

@@ -88,7 +88,7 @@ public final class NodePlanTask implements QueryTask {
         snapshot.topology().getShardsList().stream()
                 .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
                 .forEach(shard -> after.setShards(
-                        shard.getId(), planner.replaceReplica(shard).orElse(shard)));
+                        shard.getId(), planner.replaceReplica(shard, 0).orElse(shard)));
         planner.draftMoves(
                         after.getShardsList().stream()
                                 .filter(planner::canRebalance)

@@ -44,7 +44,11 @@ final class ReplicaPlan {
     private boolean hasQueuedChange;
 
     /** What a plan depends on, apart from the sizes of the shards and the room on the disks. */
-    record Inputs(long topologyVersion, ServerStates servers, List<Integer> ledShards) {}
+    record Inputs(
+            long topologyVersion,
+            ServerStates servers,
+            List<Integer> ledShards,
+            Map<Integer, Integer> unreachableServersByShard) {}
 
     /**
      * What a plan leaves to the next one.
@@ -71,7 +75,11 @@ final class ReplicaPlan {
         List<ShardInfo> shards =
                 inputs.ledShards().stream().map(snapshot.topology()::getShards).toList();
         snapshot.receivingServers().forEach(server -> newReplicaCounts.addTo(server, 1));
-        planEach(shards, shard -> planner.replaceReplica(shard).or(() -> planner.moveLeaderOutOfMaintenance(shard)));
+        planEach(
+                shards,
+                shard -> planner.replaceReplica(
+                                shard, inputs.unreachableServersByShard().getOrDefault(shard.getId(), 0))
+                        .or(() -> planner.moveLeaderOutOfMaintenance(shard)));
         if (changes.isEmpty()) {
             planOptionalChanges(
                     shards.stream()

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,18 +94,21 @@ final class ReplicaPlanner {
     /**
      * Returns the shard with a successor, or a planned one, for a replica on a lost or leaving server. The replica of a leaving
      * server keeps the shard's majority out of any one zone or host, unless its removal is forced.
+     *
+     * @param unreachableServer has a replica that counts as lost for this shard only, or is 0
      */
-    Optional<ShardInfo> replaceReplica(ShardInfo shard) {
+    Optional<ShardInfo> replaceReplica(ShardInfo shard, int unreachableServer) {
+        Predicate<Integer> isLost =
+                server -> server == unreachableServer || servers.lost().contains(server);
         List<Integer> replicas = shard.getTargetReplicasList();
         int source = replicas.stream()
-                .filter(servers::needsReplacement)
-                .min(Comparator.comparing(server -> !servers.lost().contains(server)))
+                .filter(isLost.or(servers::needsReplacement))
+                .min(Comparator.comparing(server -> !isLost.test(server)))
                 .orElse(0);
         if (source == 0) {
             return Optional.empty();
         }
-        boolean keepsSpread =
-                !servers.lost().contains(source) && !snapshot.forcedServers().contains(source);
+        boolean keepsSpread = !isLost.test(source) && !snapshot.forcedServers().contains(source);
         // The forecast includes the present plan, so it is read before that is taken back.
         boolean canKeepPlan = shard.getPlannedMove().getFromNode() == source && isFeasible(shard.getPlannedMove());
         ShardInfo unplanned =

@@ -43,6 +43,7 @@ public final class ReplicaRepair {
     private final LeaderContext context;
     private final ShardLoads loads;
     private final DiskSizes diskSizes;
+    private final UnreachableReplicas unreachableReplicas;
     private @Nullable ReplicaPlan finishedPlan;
 
     /** The inputs of the latest plan, if that was discarded because the set of servers is changing. */
@@ -60,6 +61,7 @@ public final class ReplicaRepair {
         this.context = context;
         this.loads = loads;
         diskSizes = new DiskSizes(context);
+        unreachableReplicas = new UnreachableReplicas(context);
         lastStableMs = context.getNowMs();
     }
 
@@ -80,11 +82,12 @@ public final class ReplicaRepair {
         if (!plan.isOptional() && plan.getChanges().stream().anyMatch(Topologies::isChangingReplicas)) {
             context.hitProbe(CoordinatorProbe.REPLICA_REPLACED);
             LOG.info(
-                    "rebuilding replicas of {} shards: term={} lost_nodes={} leaving_nodes={}",
+                    "rebuilding replicas of {} shards: term={} lost_nodes={} leaving_nodes={} unreachable_nodes_by_shard={}",
                     plan.getChanges().size(),
                     context.term(),
                     plan.getInputs().servers().lost(),
-                    plan.getInputs().servers().leaving());
+                    plan.getInputs().servers().leaving(),
+                    plan.getInputs().unreachableServersByShard());
         }
         return plan.getChanges();
     }
@@ -332,7 +335,8 @@ public final class ReplicaRepair {
                         && context.reports().getLeaderNode(shard.getId()) != 0)
                 .map(ShardInfo::getId)
                 .toList();
+        ServerStates servers = ServerStates.classifyServers(context, topology);
         return new ReplicaPlan.Inputs(
-                topology.getVersion(), ServerStates.classifyServers(context, topology), ledShards);
+                topology.getVersion(), servers, ledShards, unreachableReplicas.selectServersByShard(servers));
     }
 }

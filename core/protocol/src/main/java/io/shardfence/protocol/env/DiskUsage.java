@@ -21,6 +21,11 @@ public record DiskUsage(
         return getMarginBytes(reserveBytes);
     }
 
+    /** Returns whether at most half of the reserve is free, so that the node must avoid every optional write. */
+    public boolean isOutOfSpace() {
+        return freeBytes <= reserveBytes / 2;
+    }
+
     public static long getMarginBytes(long reserveBytes) {
         return reserveBytes * 5 / 2;
     }

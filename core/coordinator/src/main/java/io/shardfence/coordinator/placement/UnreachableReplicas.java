@@ -1,0 +1,71 @@
+package io.shardfence.coordinator.placement;
+
+import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.ShardInfo;
+import io.shardfence.protocol.wire.Topology;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Selects for repair the replicas that their shard's leader has not reached for the repair timeout, although their server works.
+ * See journal/bugs/partition-1.md.
+ */
+final class UnreachableReplicas {
+    /** A partition between servers cuts off a replica of most shards, and may heal long before they all are copied. */
+    private static final int MAX_CONCURRENT_REPAIR_COUNT = 8;
+
+    /** A server that reaches no peer at all reports that sooner, and is then repaired as a whole. */
+    private static final long MIN_TIMEOUT_MS = 10_000;
+
+    private static final long SCAN_INTERVAL_MS = 1_000;
+
+    private final LeaderContext context;
+
+    /** The shards that were selected, until their change of replicas has ended. */
+    private final Set<Integer> repairingShards = new TreeSet<>();
+
+    private Map<Integer, Integer> serversByShard = Map.of();
+    private long nextScanMs = Long.MIN_VALUE;
+
+    UnreachableReplicas(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** Returns the server of at most one replica for each shard. */
+    Map<Integer, Integer> selectServersByShard(ServerStates servers) {
+        if (context.getNowMs() >= nextScanMs) {
+            nextScanMs = context.getNowMs() + SCAN_INTERVAL_MS;
+            Topology topology = context.state().getTopology();
+            repairingShards.removeIf(shard -> !Topologies.isChangingReplicas(topology.getShards(shard)));
+            serversByShard = new TreeMap<>();
+            for (ShardInfo shard : topology.getShardsList()) {
+                if (repairingShards.size() < MAX_CONCURRENT_REPAIR_COUNT || repairingShards.contains(shard.getId())) {
+                    findUnreachableServer(shard, servers).ifPresent(server -> {
+                        serversByShard.put(shard.getId(), server);
+                        repairingShards.add(shard.getId());
+                    });
+                }
+            }
+        }
+        return serversByShard;
+    }
+
+    /** A server that has only just returned may not have reached the leader yet. */
+    private Optional<Integer> findUnreachableServer(ShardInfo shard, ServerStates servers) {
+        long timeoutMs = Math.max(MIN_TIMEOUT_MS, context.state().getSettings().getRepairTimeoutMs());
+        return shard.getTargetReplicasList().stream()
+                .filter(server -> servers.available().contains(server)
+                        && context.liveness().isSteady(server)
+                        && 1000L
+                                        * context.liveness()
+                                                .getMemberHealth(shard.getId(), server)
+                                                .getUnlinkedS()
+                                >= timeoutMs)
+                .findFirst();
+    }
+}
