@@ -20,7 +20,7 @@ All checks shared one machine of 32 cores, whose load was mostly between 70 and 
 ## The failures
 
 **Seed 4,058,001.** `LivenessPhase.restartSurvivor` crashed a coordinator that the cluster had removed 3.5 s earlier, and waited for its recovery. By reading, it lists its candidates before it lets time pass.
-That is a fault of the simulator, and is not fixed.
+That is a fault of the simulator. It was fixed later: the phase waits again if the members change, and with only that change to 0.6.2 the seed passes.
 
 **The first round of the scripts** ran at a load of 150. moves-2 and operator-5 failed their setups. [stalls-5](../bugs/stalls-5.md) showed its bug: the copy did not catch up in 180 s of leader changes, and ended 1 s after the last.
 So that fix needs some processor time between two changes.

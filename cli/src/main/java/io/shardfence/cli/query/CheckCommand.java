@@ -9,7 +9,9 @@ import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.GroupProblem;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.Severity;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A command whose exit code says whether a fresh probe of every group passed. */
 abstract class CheckCommand extends ClusterCommand {
@@ -40,6 +42,16 @@ abstract class CheckCommand extends ClusterCommand {
 
     protected static String describeCheck(CheckReply reply, String verdict) {
         return verdict + ": " + Text.escapeUnprintable(reply.getSummary()) + "."
-                + ProblemText.describeProblems(reply.getProblemsList(), reply.getProblemCount());
+                + ProblemText.describeProblems(reply.getProblemsList(), reply.getProblemCount())
+                + describeRowArchives(reply.getRowArchivesList());
+    }
+
+    private static String describeRowArchives(List<String> paths) {
+        return paths.isEmpty()
+                ? ""
+                : "\nThese directories keep rows, also deleted ones, until you delete them:"
+                        + paths.stream()
+                                .map(path -> "\n  " + Text.escapeUnprintable(path))
+                                .collect(Collectors.joining());
     }
 }

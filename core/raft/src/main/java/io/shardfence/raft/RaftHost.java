@@ -42,6 +42,7 @@ public final class RaftHost {
     private final Set<Integer> knownMembers = new TreeSet<>();
     private final KeyValueStore nodeStore;
     private final IsolationMonitor isolation;
+    private final Eraser eraser;
     private final List<Integer> unsyncedRemovals = new ArrayList<>();
     private boolean started;
     private long tickCount;
@@ -55,6 +56,7 @@ public final class RaftHost {
             RaftOptions options) {
         host = new HostContext(environment, logStore, stateStore, machineFactory, options);
         isolation = new IsolationMonitor(host);
+        eraser = new Eraser(host);
         nodeStore = new PrefixedStore(stateStore, StorageFormat.getNodePrefix());
     }
 
@@ -427,6 +429,9 @@ public final class RaftHost {
                 && (!hasGroup(group) || host.groups.get(group).applier.getAppliedIndex() == 0)) {
             host.stateStore.delete(StorageFormat.getCheckpointKey(group));
         }
+        if (unsyncedRemovals.isEmpty()) {
+            eraser.requestErasure();
+        }
     }
 
     private RaftGroup createGroup(int group) {
@@ -469,6 +474,8 @@ public final class RaftHost {
             lastAuditMs = host.getNowMs();
             host.updateBudget();
             copyGroups().forEach(RaftGroup::onAudit);
+            host.syncer.probeIdleDisk();
+            eraser.eraseIfDue();
         }
     }
 }

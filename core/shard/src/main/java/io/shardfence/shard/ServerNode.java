@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
 
 /** The logic of one server process: any number of shard replicas, without I/O and on one thread. */
 public final class ServerNode implements Endpoint {
+    private static final int MAX_REPORTED_ARCHIVE_COUNT = 8;
     private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
 
     static final long TICK_INTERVAL_MS = 20;
@@ -565,6 +566,9 @@ public final class ServerNode implements Endpoint {
                         .setStalled(isStalled())
                         .addAllUnlinkedPeers(raftHost.checkIsolation())
                         .setSlowResource(raftHost.getSlowResource())
+                        .addAllRowArchives(server.savedRows().listRowArchives().stream()
+                                .limit(MAX_REPORTED_ARCHIVE_COUNT)
+                                .toList())
                         .setSavedFileCount(savedFiles.size())
                         .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
                         .addAllLedGroups(raftHost.describeLedGroups()),

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class SavedRowFiles implements SavedRows {
     private static final Logger LOG = LoggerFactory.getLogger(SavedRowFiles.class);
     private static final long MAX_TOTAL_BYTES = 1L << 30;
+    private static final Pattern OTHER_ARCHIVE_NAME = Pattern.compile("diverged|damaged-.*");
     private static final String FINISHED_SUFFIX = ".jsonl";
     private static final String UNFINISHED_SUFFIX = ".tmp";
 
@@ -41,6 +43,7 @@ final class SavedRowFiles implements SavedRows {
 
     private final AtomicBoolean listingPending = new AtomicBoolean();
     private volatile List<String> finishedPaths = List.of();
+    private volatile List<String> archivePaths = List.of();
 
     /** {@code fileExecutor} runs tasks in order. {@code availableBytes} gives the free space above the disk's reserve. */
     SavedRowFiles(Path directory, Executor fileExecutor, Executor logicExecutor, LongSupplier availableBytes) {
@@ -83,14 +86,38 @@ final class SavedRowFiles implements SavedRows {
     /** Returns the previous call's listing, so that the logic thread never waits for the disk. */
     @Override
     public List<String> listFiles() {
+        requestListing();
+        return finishedPaths;
+    }
+
+    @Override
+    public List<String> listRowArchives() {
+        requestListing();
+        return archivePaths;
+    }
+
+    private void requestListing() {
         if (listingPending.compareAndSet(false, true)) {
             fileExecutor.execute(() -> {
                 finishedPaths =
                         streamFiles(FINISHED_SUFFIX).map(File::getPath).sorted().toList();
+                archivePaths = Stream.ofNullable(
+                                directory.resolveSibling("").toFile().listFiles(this::isRowArchive))
+                        .flatMap(Stream::of)
+                        .map(File::getPath)
+                        .sorted()
+                        .toList();
                 listingPending.set(false);
             });
         }
-        return finishedPaths;
+    }
+
+    private boolean isRowArchive(File file) {
+        if (file.equals(directory.toFile())) {
+            return !finishedPaths.isEmpty();
+        }
+        String[] children = OTHER_ARCHIVE_NAME.matcher(file.getName()).matches() ? file.list() : null;
+        return children != null && children.length > 0;
     }
 
     private void writeRows(String name, List<Row> rows, long maxBytes) throws IOException {

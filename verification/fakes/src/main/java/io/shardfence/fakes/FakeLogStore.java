@@ -15,6 +15,7 @@ public final class FakeLogStore implements LogStore {
     private final LogImage image;
     private final List<Runnable> waitingCallbacks = new ArrayList<>();
     private boolean syncRunning;
+    private int erasureCount;
 
     /** Recovers from {@code disk}, whose previous process must have crashed. */
     public FakeLogStore(FakeDisk disk, FakeProcess process) {
@@ -28,6 +29,16 @@ public final class FakeLogStore implements LogStore {
     @Override
     public List<RecoveredLog> recover() {
         return image.listLogs();
+    }
+
+    /** The image has no bytes of discarded entries, so this only counts the call. */
+    @Override
+    public void eraseDiscardedEntries() {
+        erasureCount++;
+    }
+
+    public int getErasureCount() {
+        return erasureCount;
     }
 
     @Override

@@ -45,4 +45,9 @@ public final class FakeSavedRows implements SavedRows {
     public List<String> listFiles() {
         return List.copyOf(disk.getSavedRows().keySet());
     }
+
+    @Override
+    public List<String> listRowArchives() {
+        return disk.getSavedRows().isEmpty() ? List.of() : List.of("saved-rows");
+    }
 }

@@ -210,6 +210,10 @@ public final class FakeStateStore implements StateStore {
         uncommittedByteCount = 0;
     }
 
+    /** The image has no bytes of deleted values. */
+    @Override
+    public void compactAllFiles() {}
+
     /** Delays overlap, but whichever ends first completes the oldest flush. */
     @Override
     public void flush(Runnable onDurable) {

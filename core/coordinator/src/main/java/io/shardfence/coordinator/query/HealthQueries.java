@@ -70,7 +70,15 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                 .toList();
         return request.hasCanRestart()
                 ? checkRestart(request.getCanRestart().getNode(), groups)
-                : AdminReply.newBuilder().setClusterHealth(checkHealth(groups));
+                : AdminReply.newBuilder().setClusterHealth(checkHealth(groups).addAllRowArchives(listRowArchives()));
+    }
+
+    private List<String> listRowArchives() {
+        return context.state().getTopology().getNodesList().stream()
+                .flatMap(node -> context.liveness().getRecentHeartbeat(node.getId()).getRowArchivesList().stream()
+                        .map(path -> node.getName() + ":" + path))
+                .limit(MAX_LISTED_PROBLEM_COUNT)
+                .toList();
     }
 
     private CheckReply.Builder checkHealth(List<GroupCondition> groups) {

@@ -29,6 +29,12 @@ public interface LogStore {
     void removeGroup(int group);
 
     /**
+     * Begins to delete the files that hold entries which were discarded before this call. A file stays while it holds a
+     * retained entry, if the retained entries are too many to copy.
+     */
+    void eraseDiscardedEntries();
+
+    /**
      * Returns the payload of an entry that was appended, synced or not, and neither discarded nor compacted. It waits for
      * the disk, so it is only for the start.
      */

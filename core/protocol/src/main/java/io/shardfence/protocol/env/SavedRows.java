@@ -20,4 +20,7 @@ public interface SavedRows {
 
     /** Returns the paths of the finished files, as of a recent moment. */
     List<String> listFiles();
+
+    /** Returns the paths of the server's directories whose rows only an operator deletes, as of a recent moment. */
+    List<String> listRowArchives();
 }

@@ -16,6 +16,9 @@ public interface StateStore extends KeyValueStore {
     /** Commits, and makes all batches durable. Callbacks run in the order of the calls, and never within them. */
     void flush(Runnable onDurable);
 
+    /** Begins to rewrite all files without their deleted values. It is meant for a store that has hardly any other. */
+    void compactAllFiles();
+
     /**
      * Like {@link #openSnapshot}, directly after a {@link #commit}. Unless the store needs the space, {@link
      * #recoverCheckpoints} returns the snapshot after each restart, from soon after this call until soon after it is closed.

@@ -45,6 +45,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     private final PointReader reader;
     private final RocksSnapshot.Context snapshotContext;
     private final Checkpoints checkpoints;
+    private final ManualCompactions compactions;
     private final Overlay overlay = new Overlay();
 
     /** Callbacks and background failures go to {@code logicExecutor}. */
@@ -76,7 +77,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             database = new StateDatabase(
                     directory,
                     sizes,
-                    options.partitionsTables(),
+                    options,
                     disk.supportsDirectIo(),
                     moves,
                     instance,
@@ -100,12 +101,18 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         threads.writer.submit(() ->
                 writer.deletePreservedRows(PreservedRows.getRangeThrough(database.rocks.getLatestSequenceNumber())));
         checkpoints = new Checkpoints(snapshotContext);
+        compactions = new ManualCompactions(database, errors, monitor);
         startReclamation(reclaimIntervalMs);
         // A flush that RocksDB started by itself may fail too, and only the flusher repeats it.
         threads.writer.repeat(Reclaimer.ROUND_INTERVAL_MS, flusher::poll);
         if (options.partitionsTables()) {
             threads.exporters.submit(TableWriter::warmUp);
         }
+    }
+
+    @Override
+    public void compactAllFiles() {
+        threads.reclaimer.submit(() -> compactions.compactRange(BackgroundErrors.ALL_KEYS));
     }
 
     @Override
@@ -312,7 +319,6 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
 
     private void startReclamation(long intervalMs) {
-        ManualCompactions compactions = new ManualCompactions(database, errors, monitor);
         Reclaimer reclaimer =
                 new Reclaimer(database, threads, errors, monitor, flusher, deletedRanges, writer, compactions);
         threads.monitor.repeat(intervalMs, compactions::updateCancellation);

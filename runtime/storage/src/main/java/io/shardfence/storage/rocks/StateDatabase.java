@@ -6,6 +6,7 @@ import io.shardfence.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -52,6 +53,9 @@ final class StateDatabase {
     /** A negative level skips entropy coding, which is a third of the cost of exporting incompressible rows. */
     private static final int ZSTD_LEVEL = -1;
 
+    /** A file of the last level keeps a deleted value that a snapshot needed, so each is rewritten after this many periods. */
+    private static final int LAST_LEVEL_ERASURE_PERIOD_COUNT = 3;
+
     private static final int BLOCK_BYTES = 16 << 10;
     static final int COMPACTION_THREAD_COUNT = 2;
     private static final int MAX_FILES_PER_COMPACTION = 5;
@@ -83,7 +87,7 @@ final class StateDatabase {
     StateDatabase(
             Path directory,
             StoreSizes sizes,
-            boolean partitionsTables,
+            StateStoreOptions storeOptions,
             boolean directIo,
             MoveActivity moves,
             RocksInstance instance,
@@ -108,9 +112,9 @@ final class StateDatabase {
                 .setMaxOpenFiles(CHECKPOINT_OPEN_FILE_COUNT)
                 .setUseDirectReads(directIo);
         writeOptions = instance.registerResource(new WriteOptions()).setDisableWAL(true);
-        configureCompaction(instance.getOptions());
+        configureCompaction(instance.getOptions(), storeOptions.erasurePeriod());
         configureTables(instance.getOptions());
-        if (partitionsTables) {
+        if (storeOptions.partitionsTables()) {
             instance.getOptions()
                     .setSstPartitionerFactory(instance.registerResource(
                             new SstPartitionerFixedPrefixFactory(StoreSnapshot.TABLE_PREFIX_BYTES)));
@@ -254,12 +258,15 @@ final class StateDatabase {
         }
     }
 
-    private void configureCompaction(Options options) {
+    /** A deletion reaches the last level within {@code erasurePeriod}. See journal/decisions/erasure.md. */
+    private void configureCompaction(Options options, Duration erasurePeriod) {
         options.setLevelCompactionDynamicLevelBytes(true)
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
                 .setMaxBytesForLevelBase(sizes.getBaseLevelBytes(0))
                 .setTargetFileSizeBase(sizes.getTableFileBytes())
-                .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes());
+                .setMaxCompactionBytes(MAX_FILES_PER_COMPACTION * sizes.getTableFileBytes())
+                .setTtl(erasurePeriod.toSeconds())
+                .setPeriodicCompactionSeconds(LAST_LEVEL_ERASURE_PERIOD_COUNT * erasurePeriod.toSeconds());
         setThreadCounts(options);
     }
 

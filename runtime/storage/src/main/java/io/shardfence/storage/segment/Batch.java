@@ -16,6 +16,9 @@ final class Batch {
     /** Segments to free, oldest first, once this batch is durable. */
     final List<Segment> obsoleteSegments = new ArrayList<>();
 
+    /** Whether this batch begins its segment, and no file of an earlier segment may be recycled. */
+    boolean endsRecycling;
+
     Batch(Segment segment) {
         this.segment = segment;
         this.startOffset = segment.byteCount;

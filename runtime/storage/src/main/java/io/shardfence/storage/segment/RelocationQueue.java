@@ -16,20 +16,28 @@ final class RelocationQueue {
     private final LogIndex index;
     private final int segmentBytes;
     private final Queue<Entry> entries = new ArrayDeque<>();
+    private int evacuationEndNumber;
 
     RelocationQueue(LogIndex index, int segmentBytes) {
         this.index = index;
         this.segmentBytes = segmentBytes;
     }
 
-    /** Returns nothing unless most of the log is garbage, which bounds both space and write amplification. */
+    /** Makes the segments before the newest one be emptied whatever their garbage, as long as few entries are live. */
+    void requestEvacuation() {
+        evacuationEndNumber = index.segments.getNewest().number;
+    }
+
+    /** Returns nothing unless most of the log is garbage or an evacuation runs, which bounds both space and write amplification. */
     List<Entry> pollEntries(long byteLimit) {
         SegmentList segments = index.segments;
         long liveBytes = segments.getLiveByteCount();
         long garbageBytes = (long) (segments.getCount() - 1) * segmentBytes - liveBytes;
         long factor = segments.getByteCount() > byteLimit ? 1 : GARBAGE_FACTOR;
-        if (segments.getOldest().liveByteCount == 0
-                || garbageBytes <= Math.max(factor * liveBytes, (long) MIN_GARBAGE_SEGMENTS * segmentBytes)) {
+        boolean isMostlyGarbage =
+                garbageBytes > Math.max(factor * liveBytes, (long) MIN_GARBAGE_SEGMENTS * segmentBytes);
+        boolean isEvacuating = segments.getOldest().number < evacuationEndNumber && liveBytes <= segmentBytes;
+        if (segments.getOldest().liveByteCount == 0 || !(isMostlyGarbage || isEvacuating)) {
             return List.of();
         }
         if (entries.isEmpty()) {

@@ -38,6 +38,10 @@ final class SegmentWriter implements AutoCloseable {
     private long fileSize;
     private long writtenOffset;
     private long syncedOffset;
+
+    /** A recycled file keeps its old records until they are overwritten, so the files of earlier segments are deleted. */
+    private int firstRecyclableNumber;
+
     private volatile long writtenLocation;
 
     /** Continues {@code newest} at its byte count, and creates its file if there is none. */
@@ -95,6 +99,10 @@ final class SegmentWriter implements AutoCloseable {
             writeBuffer();
             syncFile();
             channel.close();
+            if (batch.endsRecycling) {
+                firstRecyclableNumber = batch.segment.number;
+                deleteFreeFiles();
+            }
             retry.run(() -> createFile(batch.segment.path));
             openSegment(batch.segment, 0);
         }
@@ -191,7 +199,7 @@ final class SegmentWriter implements AutoCloseable {
     /** The directory is synced each time, so that a crash never leaves a gap in the numbers. */
     private void freeSegment(Segment obsolete) throws IOException {
         Files.deleteIfExists(obsolete.getSummaryPath());
-        if (freeFiles.size() < MAX_FREE_FILES) {
+        if (freeFiles.size() < MAX_FREE_FILES && obsolete.number >= firstRecyclableNumber) {
             Path freePath = directory.resolve(obsolete.path.getFileName() + FREE_SUFFIX);
             retry.run(() -> freeFiles.add(Files.move(obsolete.path, freePath, StandardCopyOption.ATOMIC_MOVE)));
         } else {

@@ -130,6 +130,14 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
     }
 
     @Override
+    public void eraseDiscardedEntries() {
+        beginSegment();
+        getOpenBatch().endsRecycling = true;
+        relocationQueue.requestEvacuation();
+        sync(() -> {});
+    }
+
+    @Override
     public ByteString read(int id, long entryIndex) {
         return SegmentReader.readRecords(locateEntries(id, entryIndex, 0))
                 .get(0)
@@ -202,12 +210,16 @@ public final class SegmentedLogStore implements LogStore, AutoCloseable {
 
     private void writeRecord(LogRecord record) {
         if (segments.getNewest().byteCount >= segmentBytes) {
-            submitBatch(null);
-            segments.add(Segment.create(directory, Math.incrementExact(segments.getNewest().number)));
-            declareGroups();
-            summarizeSegments();
+            beginSegment();
         }
         index.applyRecord(record, getOpenBatch().addRecord(record));
+    }
+
+    private void beginSegment() {
+        submitBatch(null);
+        segments.add(Segment.create(directory, Math.incrementExact(segments.getNewest().number)));
+        declareGroups();
+        summarizeSegments();
     }
 
     /** Makes the newest segment a valid starting point for replay, so that the older ones can be freed. */
