@@ -87,6 +87,8 @@ enum Bounds {
     KEPT_SERVERS(Specification.CREATION, "keepsServers = true"),
     INTACT_LOG(ROLLBACK, "losesEntries = false"),
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
+    WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
+    WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
     LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),
     JOINER_AFTER_RESTORE(Specification.JOINERS, "restoresServers = true"),
     JOINER_AFTER_ROLLBACK(Specification.JOINERS, "restoresServers = false"),

@@ -46,6 +46,8 @@ enum Goal {
     SHARD_SKIPS_SPLIT(Bounds.TWO_SPLITS, "ShardSkipsSplit"),
     SNAPSHOT_PRECEDES_SPLIT(Bounds.TWO_SPLITS, "SnapshotPrecedesSplit"),
     ROLLBACK_IS_MARKED(Bounds.LOST_ENTRIES, "RollbackIsMarked"),
+    MOVE_FOLLOWS_ROLLBACK(Bounds.WITNESSED_ROLLBACK, "MoveFollowsRollback"),
+    STOP_IS_ACKNOWLEDGED_AFTER_GROWTH(Bounds.WITNESSED_GROWTH, "StopIsAcknowledgedAfterGrowth"),
     LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
     SUSPENDED_ID_IS_ASSIGNED_AGAIN(Bounds.JOINER_AFTER_RESTORE, "SuspendedIdIsAssignedAgain"),
     DISCARDED_ID_IS_ADMITTED_AGAIN(Bounds.LATER_COORDINATOR, "DiscardedIdIsAdmittedAgain"),

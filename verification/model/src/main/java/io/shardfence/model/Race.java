@@ -265,6 +265,16 @@ public enum Race implements KnownRace {
             Bounds.WATCHED_KEY, "NullReplyMeansNoEffect", "The leader answers a failed watch without its log."),
     DUPLICATE_REREADS_ROW(
             Bounds.WATCHED_KEY, "PreviousValueIsExact", "A retry of an applied SET GET returns the present value."),
+    STOP_IS_NOT_WITNESSED(
+            Bounds.WITNESSED_ROLLBACK, "WitnessedStopHolds", "A stop is OK before the witness shards have it."),
+    LEADER_MOVES_BEFORE_WITNESSES(
+            Bounds.WITNESSED_ROLLBACK,
+            "WitnessedStopHolds",
+            "A leader commits moves before the witness shards have accepted it."),
+    GROWTH_IS_NOT_WITNESSED(
+            Bounds.WITNESSED_GROWTH,
+            "WitnessedStopHolds",
+            "A second coordinator votes before the witness shards have its addition."),
     UNANNOUNCED_CHANGE(
             Bounds.TWO_COORDINATORS,
             "GrownGroupHasNoSoleVoter",

@@ -18,6 +18,7 @@ enum Specification {
     GROWTH("growth.pml", "SERVERS 4"),
     CREATION("creation.pml", "NODES 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),
+    WITNESSES("witnesses.pml", "WITNESSES 3"),
     TOPOLOGIES("topologies.pml", "MAX_VERSION 6"),
     JOINERS("joiners.pml", "MAX_RESTARTS 1"),
     ADMISSION("admission.pml", "COORDINATORS 3"),
