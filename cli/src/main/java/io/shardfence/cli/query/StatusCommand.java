@@ -1,5 +1,6 @@
 package io.shardfence.cli.query;
 
+import io.shardfence.cli.support.ShardLists;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
@@ -139,6 +140,7 @@ public final class StatusCommand extends ClusterCommand {
         if (status.hasIdleReason()) {
             text.add("Idle:     " + Text.escapeUnprintable(status.getIdleReason()));
         }
+        text.add("Witness:  shards " + ShardLists.formatShards(status.getWitnessShardsList()));
         text.add(ScrubText.describeScrub(status));
         if (status.getHoldsCount() == 0) {
             text.add("Holds:    none");

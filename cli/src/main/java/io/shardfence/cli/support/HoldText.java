@@ -16,7 +16,7 @@ public final class HoldText {
             text.add(Text.escapeUnprintable("  " + hold.getName() + ": placed "
                     + Durations.formatMillis((nowUs - hold.getSinceUs()) / 1_000) + " ago"
                     + (hold.getCaller().isEmpty() ? "" : " by " + hold.getCaller())
-                    + (hold.getAcknowledged() ? "" : ", still draining")
+                    + (hold.getAcknowledged() ? "" : ", still draining or awaiting the witness shards")
                     + (hold.getReason().isEmpty() ? "" : " (" + hold.getReason() + ")")));
             text.add("    release: " + commandFormatter.apply(formatReleaseArguments(hold.getStopId())));
         }

@@ -38,7 +38,7 @@ public final class OutcomeText {
                 outcome.getBlockersList().subList(0, Math.min(MAX_LISTED_BLOCKERS, outcome.getBlockersCount()))) {
             text.append("\n  waiting for shards ")
                     .append(ShardLists.formatShards(blocker.getShardsList()))
-                    .append(blocker.hasMove() ? " to apply move " + blocker.getMove() : " to clean up");
+                    .append(describeAwaitedStep(blocker));
         }
         if (outcome.getBlockersCount() > MAX_LISTED_BLOCKERS) {
             text.append("\n  and ")
@@ -51,5 +51,12 @@ public final class OutcomeText {
     public static String describeMoveCounts(Outcome outcome) {
         return Text.formatCount(outcome.getMovesAborted(), "move") + " aborted, " + outcome.getMovesDrained()
                 + " drained";
+    }
+
+    private static String describeAwaitedStep(Blocker blocker) {
+        if (blocker.hasMove()) {
+            return " to apply move " + blocker.getMove();
+        }
+        return blocker.getWitness() ? " to witness the command" : " to clean up";
     }
 }

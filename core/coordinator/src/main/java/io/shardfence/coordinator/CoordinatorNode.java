@@ -133,7 +133,7 @@ public final class CoordinatorNode implements Endpoint {
                 },
                 raftOptions);
         possibleVoters = new PossibleVoters(
-                spec.getTopology(), this::getTopology, () -> machine == null ? null : machine.getState());
+                spec.getTopology(), this::getTopology, () -> machine == null ? null : machine.getState(), this::areDecisionsWitnessed);
         raftHost.setGrowthEvidence(possibleVoters);
         handover = new LinkHandover(env, liveness, raftHost);
     }
@@ -442,6 +442,11 @@ public final class CoordinatorNode implements Endpoint {
                 .forEach(node -> nodes.putIfAbsent(node.getId(), node));
         env.network().setNodes(List.copyOf(nodes.values()));
         liveness.setNodes(topology.getNodesList());
+    }
+
+    private boolean areDecisionsWitnessed() {
+        Leader leader = getLeader();
+        return leader != null && leader.areDecisionsWitnessed();
     }
 
     private @Nullable Leader getLeader() {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator;
 
+import java.util.function.BooleanSupplier;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Groups;
@@ -28,11 +29,13 @@ final class PossibleVoters implements GrowthEvidence {
 
     private final Supplier<@Nullable ClusterState> appliedState;
     private final Supplier<Topology> topology;
+    private final BooleanSupplier areDecisionsWitnessed;
     private final Set<Integer> namedNodes;
     /** By server, from its last heartbeat since this start. */
     private final Map<Integer, List<Integer>> savedCoordinators = new TreeMap<>();
 
-    PossibleVoters(Topology clusterFile, Supplier<Topology> topology, Supplier<@Nullable ClusterState> appliedState) {
+    PossibleVoters(Topology clusterFile, Supplier<Topology> topology, Supplier<@Nullable ClusterState> appliedState, BooleanSupplier areDecisionsWitnessed) {
+        this.areDecisionsWitnessed = areDecisionsWitnessed;
         this.topology = topology;
         this.appliedState = appliedState;
         namedNodes = new TreeSet<>(Membership.getMembers(clusterFile, NodeRole.NODE_ROLE_COORDINATOR));
@@ -77,7 +80,7 @@ final class PossibleVoters implements GrowthEvidence {
                 .filter(server ->
                         !savedCoordinators.getOrDefault(server, List.of()).contains(learner))
                 .count();
-        return unawareCount <= (toleratesDeadServer ? 1 : 0);
+        return unawareCount <= (toleratesDeadServer ? 1 : 0) && areDecisionsWitnessed.getAsBoolean();
     }
 
     @Override

@@ -41,6 +41,9 @@ public final class Topologies {
     /** Returns whether the topology of {@code heartbeat} is later than {@code known}, and undoes none of its placement. */
     public static boolean canReplace(CoordinatorHeartbeat heartbeat, Topology known) {
         Topology offered = heartbeat.getTopology();
+        if (offered.getHistoryNumber() != known.getHistoryNumber()) {
+            return offered.getHistoryNumber() > known.getHistoryNumber() && offered.getVersion() > known.getVersion();
+        }
         return offered.getVersion() > known.getVersion()
                 && !isLostPlacement(getLegacyPlacement(known), offered)
                 && (offered.getPlacementDecision().equals(known.getPlacementDecision())

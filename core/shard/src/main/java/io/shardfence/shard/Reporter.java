@@ -114,6 +114,8 @@ final class Reporter {
                 .setSequence(state.getFence().getSequence())
                 .setLeadershipId(state.getFence().getLeadershipId())
                 .setDecision(Decisions.getLatest(state.getFence()))
+                .setDirectiveTimeUs(state.getFence().getTimeUs())
+                .setHistoryNumber(state.getFence().getHistoryNumber())
                 .setRaftTerm(replica.getTerm())
                 .setReportNumber(++reportNumber)
                 .setScrub(state.getScrub())

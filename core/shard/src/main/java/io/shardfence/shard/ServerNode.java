@@ -549,6 +549,7 @@ public final class ServerNode implements Endpoint {
                 ServerHeartbeat.newBuilder()
                         .setTopologyVersion(getTopology().getVersion())
                         .setTopologyLeadershipId(getTopology().getLeadershipId())
+                        .setHistoryNumber(getTopology().getHistoryNumber())
                         .setPlacementDecision(getTopology().getPlacementDecision())
                         .setSuspended(peerFilter.isSuspended())
                         .setJoinId(

@@ -1,5 +1,9 @@
 package io.shardfence.simulator;
 
+import io.shardfence.simulator.workload.OperatorClient;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.CommandReply;
+import io.shardfence.fakes.FakeNetwork;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +70,33 @@ class SoleCoordinatorTest {
         restartFounderAndStop();
     }
 
+    /** Witness shards would only detect this loss. The founder's vote must not elect the coordinator that lacks the stop. */
+    @Test
+    void diskFromBeforeTheGrowthVotesForNoLaggingCoordinator() {
+        simulation.startCluster();
+        simulation.getScheduler().runFor(20_000);
+        FakeDisk oldDisk = founder.getDisk().copy();
+        ClusterSpec oldFile = cluster.getClusterFile();
+        addCoordinators();
+        for (int count = 0; count < 3; count++) {
+            simulation.getOperator().requestStepDown(5_000);
+            simulation.getScheduler().runFor(5_000);
+        }
+        cluster.getNetwork().isolateNodes(List.of(4));
+        simulation.requireOutcome(Commands.createStop("first-stop", "night"), OUTCOME_STATUS_OK);
+        cluster.getNetwork().unblockAllLinks();
+        cluster.getNetwork().isolateNodes(List.of(3));
+        ClusterSpec newFile = cluster.getClusterFile();
+        cluster.setClusterFile(oldFile);
+        founder.replaceDisk(oldDisk);
+        founder.start();
+        simulation.getScheduler().runFor(20_000);
+
+        cluster.setClusterFile(newFile);
+        cluster.getNetwork().unblockAllLinks();
+        simulation.requireOutcome(Commands.createStartByStopId("start", "first-stop"), OUTCOME_STATUS_OK);
+    }
+
     @Test
     void serverThatHearsNoCoordinatorNamesThoseOfItsDisk() {
         simulation.startCluster();
@@ -85,27 +116,46 @@ class SoleCoordinatorTest {
         assertThat(founder.getRaftHost().getElectionCount()).isZero();
     }
 
+    /** The outdated server lets the founder elect itself. The third server has missed the growth, and is no quorum of any shard. */
     @Test
-    void diskFromBeforeTheGrowthDoesNotElectItselfBesideAnOutdatedServer() {
+    void diskFromBeforeTheGrowthAcknowledgesNoStopBesideOutdatedServers() {
+        Simulation larger = new Simulation(
+                1, new ClusterShape(1, 3, 3, 3, 16, 1, 8, true, 256, 4096, RaftOptions.DEFAULT), RuleSet.PRODUCTION, 1);
+        SimulatedCluster nodes = larger.getCluster();
+        larger.startCluster();
+        larger.getScheduler().runFor(20_000);
+        FakeDisk oldDisk = nodes.getNode(1).getDisk().copy();
+        FakeDisk oldServerDisk = nodes.getNode(3).getDisk().copy();
+        ClusterSpec oldFile = nodes.getClusterFile();
+        nodes.getNetwork().isolateNodes(List.of(4));
+        List.of(5, 6).forEach(node -> addCoordinator(larger, node));
+        nodes.allowRollback();
+        nodes.getNode(1).replaceDisk(oldDisk);
+        nodes.getNode(3).replaceDisk(oldServerDisk);
+        nodes.setClusterFile(oldFile);
+        OperatorClient outdatedOperator = larger.startOperator();
+        nodes.getNetwork().unblockAllLinks();
+        List.of(2, 5, 6).forEach(node -> nodes.getNetwork().isolateNodes(List.of(node)));
+        nodes.getNode(1).start();
+        nodes.getNode(3).start();
+        larger.waitUntil("the founder leads", () -> nodes.getNode(1).getCoordinator().isLeader());
+
+        CommandReply reply = larger.awaitResult(callback ->
+                outdatedOperator.sendCommand(Commands.createStop("stop", "audit"), OperatorClient.MAX_TIMEOUT_MS, callback));
+
+        assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
+    }
+
+    @Test
+    void secondVoterWaitsUntilTheWitnessShardsHaveItsAddition() {
         simulation.startCluster();
-        simulation.getScheduler().runFor(20_000);
-        SimulatedNode server = cluster.getNode(2);
-        FakeDisk oldDisk = founder.getDisk().copy();
-        FakeDisk oldServerDisk = server.getDisk().copy();
-        ClusterSpec oldFile = cluster.getClusterFile();
+        FakeNetwork.Filter dropDirectives = (sender, receiver, lane, message) -> !message.hasDirective();
+        cluster.getNetwork().addFilter(dropDirectives);
         addCoordinators();
-        assertThat(countVoters()).isEqualTo(3);
+        assertThat(countVoters()).isOne();
 
-        founder.replaceDisk(oldDisk);
-        server.replaceDisk(oldServerDisk);
-        cluster.getNetwork().isolateNodes(List.of(1, 2));
-        cluster.setClusterFile(oldFile);
-        founder.start();
-        server.start();
-
-        boolean isElected =
-                simulation.getScheduler().runUntil(() -> founder.getRaftHost().getElectionCount() > 0, 20_000);
-        KnownBugs.expectFailure("core-3", () -> assertThat(isElected).isFalse());
+        cluster.getNetwork().removeFilter(dropDirectives);
+        simulation.waitUntil("all are voters", () -> countVoters() == 3);
     }
 
     @Test
@@ -244,11 +294,17 @@ class SoleCoordinatorTest {
     }
 
     private void addCoordinator(int node) {
+        addCoordinator(simulation, node);
+    }
+
+    private static void addCoordinator(Simulation simulation, int node) {
         var info = ClusterShape.createNode(node, NodeRole.NODE_ROLE_COORDINATOR);
-        changeNode(
-                "add-" + node,
-                ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId()));
-        cluster.addNode(info).start();
+        simulation.requireOutcome(
+                Commands.createNodeChange(
+                        "add-" + node,
+                        ChangeNodeCommand.newBuilder().setNode(info.toBuilder().clearId())),
+                OUTCOME_STATUS_OK);
+        simulation.getCluster().addNode(info).start();
         simulation.getScheduler().runFor(5_000);
     }
 

@@ -67,7 +67,7 @@ public final class Balancer {
     }
 
     public void openMoves(boolean fillsEverySlot) {
-        if (!context.state().canOpenMoves("") || opener.getFreeSlotCount() <= 0) {
+        if (!context.canOpenMoves("") || opener.getFreeSlotCount() <= 0) {
             return;
         }
         boolean isWindowOpen = isWindowOpen();

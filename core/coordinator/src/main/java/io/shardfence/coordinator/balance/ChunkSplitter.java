@@ -96,7 +96,7 @@ public final class ChunkSplitter {
         boolean canSpread = canMoveHotChunks
                 && shards.size() > 1
                 && allowsSplit(context, MAX_HOT_CHUNKS_PER_SHARD * shards.size())
-                && context.state().canOpenMoves("")
+                && context.canOpenMoves("")
                 && !context.state().copies.hasBalancerCopy();
         List<Integer> separable =
                 canSpread ? shards.stream().filter(this::hasSeparableLoad).toList() : List.of();

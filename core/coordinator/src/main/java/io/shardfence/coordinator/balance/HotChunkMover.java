@@ -41,7 +41,7 @@ public final class HotChunkMover {
 
     public void openMoves() {
         if (context.getNowMs() < nextRunMs
-                || !context.state().canOpenMoves("")
+                || !context.canOpenMoves("")
                 || context.state().copies.hasBalancerCopy()) {
             return;
         }

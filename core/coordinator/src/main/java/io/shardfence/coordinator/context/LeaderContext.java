@@ -60,6 +60,20 @@ public record LeaderContext(
         env.tracer().hitProbe(probe);
     }
 
+    public WitnessProgress getWitnesses() {
+        return new WitnessProgress(this);
+    }
+
+    /** Returns whether a majority of the witness shards has accepted this leadership, whose log therefore has every acknowledged stop. */
+    public boolean isLeadershipWitnessed() {
+        return getWitnesses().isWitnessed(0);
+    }
+
+    /** Returns whether this leader may open and commit the moves of {@code job}, or of the balancer if that is empty. */
+    public boolean canOpenMoves(String job) {
+        return state.canOpenMoves(job) && isLeadershipWitnessed();
+    }
+
     /** Returns whether the shard's fence is of another leader of this term, whose entries a rollback has lost. */
     public boolean repeatsTerm(ShardReport report) {
         return report.getTerm() == term && report.getLeadershipId() != leadershipId;

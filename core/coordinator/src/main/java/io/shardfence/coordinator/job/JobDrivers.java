@@ -62,7 +62,7 @@ public final class JobDrivers {
                 shareRate(job, driver);
             }
             publishLatencyBudget(job, driver);
-            if (context.state().canOpenMoves(job.getId())) {
+            if (context.canOpenMoves(job.getId())) {
                 int slotCount = opener.getSlotCount(job.getId());
                 driver.advanceJob(job);
                 if (opener.getSlotCount(job.getId()) > slotCount) {
@@ -79,7 +79,7 @@ public final class JobDrivers {
             JobDriver driver = getDriver(job);
             driver.throttle.addCredit(elapsedMs);
             shareRate(job, driver);
-            if (!context.state().canOpenMoves(job.getId())) {
+            if (!context.canOpenMoves(job.getId())) {
                 driver.meter.restart();
             }
         }

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.coordinator.context.WitnessProgress;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.LeaderContext;
@@ -33,7 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Passes commands through the log, and answers each when its outcome is definite and any cleanup has finished. */
+/** Passes commands through the log, and answers each when its outcome is definite and witnessed, and any cleanup has finished. */
 final class CommandHandler {
     private static final int MAX_CLEANUP_BLOCKER_COUNT = 256;
 
@@ -44,11 +45,17 @@ final class CommandHandler {
     private final CapacityCheck capacity;
     private final NodeRemovals removals;
     private final DeferredTask drainTask;
-    /** Both maps hold only unanswered calls, which the router bounds. The value is whether the call is a replay. */
+    /** The maps hold only unanswered calls, which the router bounds. A call passes through them in this order. */
+    private final Map<AdminCall, WitnessWait> unwitnessedCalls = new LinkedHashMap<>();
+
+    /** The value is whether the call is a replay. */
     private final Map<AdminCall, Boolean> drainingCalls = new LinkedHashMap<>();
 
     private final Map<AdminCall, Cleanup> cleaningCalls = new LinkedHashMap<>();
     private boolean closed;
+
+    /** {@code timeUs} is that of this attempt, so a replay also shows that no other coordinators have taken over. */
+    private record WitnessWait(boolean replayed, long timeUs) {}
 
     /** {@code sequencesByShard} holds the list that each remaining shard must acknowledge. */
     private record Cleanup(boolean replayed, Int2LongLinkedOpenHashMap sequencesByShard) {}
@@ -75,7 +82,7 @@ final class CommandHandler {
         Runnable releaseRoom = capacity.reserveRoom(action);
         boolean isProposed = proposer.proposeNow(action, result -> {
             releaseRoom.run();
-            onApplied(call, Objects.requireNonNull(result.reply()));
+            onLogged(call, Objects.requireNonNull(result.reply()));
         });
         if (!isProposed) {
             releaseRoom.run();
@@ -88,6 +95,9 @@ final class CommandHandler {
     }
 
     void onReport(int shard) {
+        if (!unwitnessedCalls.isEmpty() && context.getWitnesses().getShards().contains(shard)) {
+            advanceWitnessedCalls();
+        }
         if (cleaningCalls.isEmpty()) {
             return;
         }
@@ -134,8 +144,12 @@ final class CommandHandler {
                                     outcome.addBlockers(Blocker.newBuilder().addShards(shard)));
             return outcome.build();
         }
-        if (drainingCalls.remove(call) == null) {
+        WitnessWait wait = unwitnessedCalls.remove(call);
+        if (wait == null && drainingCalls.remove(call) == null) {
             return null;
+        }
+        if (wait != null && !context.state().holds.isDraining(getId(call))) {
+            return context.getWitnesses().createRetryable(wait.timeUs());
         }
         return Outcomes.createRetryable("waiting for shards to apply committed moves").toBuilder()
                 .addAllBlockers(context.state().holds.getBlockers(getId(call)).stream()
@@ -190,16 +204,42 @@ final class CommandHandler {
                 : blocker.toBuilder().clearShards().addAllShards(shards).build();
     }
 
+    private void onLogged(AdminCall call, CommandReply reply) {
+        Command command = call.getRequest().getCommand();
+        if (!call.isAnswered()
+                && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))
+                && !context.state().isRolledBack()) {
+            unwitnessedCalls.put(call, new WitnessWait(reply.getReplayed(), context.state().getTimeUs()));
+        } else {
+            onApplied(call, reply);
+        }
+    }
+
+    private void advanceWitnessedCalls() {
+        for (AdminCall call : List.copyOf(unwitnessedCalls.keySet())) {
+            WitnessWait wait = Objects.requireNonNull(unwitnessedCalls.get(call));
+            if (!context.getWitnesses().isWitnessed(wait.timeUs())) {
+                return;
+            }
+            unwitnessedCalls.remove(call);
+            onApplied(call, createReply(call, wait.replayed()));
+        }
+    }
+
     private void onApplied(AdminCall call, CommandReply reply) {
         if (call.isAnswered()) {
             return;
         }
-        if (reply.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE
-                && context.state().holds.isDraining(reply.getId())) {
+        if (isDraining(reply)) {
             drainingCalls.put(call, reply.getReplayed());
         } else if (!beginCleanup(call, reply)) {
             call.reply(AdminReply.newBuilder().setCommand(reply));
         }
+    }
+
+    private boolean isDraining(CommandReply reply) {
+        return reply.getOutcome().getStatus() == OutcomeStatus.OUTCOME_STATUS_RETRYABLE
+                && context.state().holds.isDraining(reply.getId());
     }
 
     private void answerDrainedCalls() {
@@ -264,7 +304,9 @@ final class CommandHandler {
     /** The applied state is at least as recent as the call's own log entry, so the reply is linearizable. */
     private CommandReply createReply(AdminCall call, boolean replayed) {
         CommandActions commands = context.state().commands;
-        return commands.createReply(Objects.requireNonNull(commands.findRecord(getId(call))), replayed);
+        CommandReply reply = commands.createReply(Objects.requireNonNull(commands.findRecord(getId(call))), replayed);
+        // A stop that a start has released while it waited is a replay even to its own caller.
+        return Outcomes.isReleasedStop(reply) ? reply.toBuilder().setReplayed(true).build() : reply;
     }
 
     private static String getId(AdminCall call) {

@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.WitnessShards;
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
 import io.shardfence.coordinator.balance.ChunkSplitter;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything that the coordinator does as the leader of one term. It holds no state that a safety rule depends on. */
 public final class Leader implements StateListener {
     private static final long PLACEMENT_DELAY_MS = 25;
+    private static final long FIRST_WITNESS_TIMEOUT_MS = 1_000;
 
     private final LeaderContext context;
     private final Proposer proposer;
@@ -81,12 +83,16 @@ public final class Leader implements StateListener {
     private final HealthQueries health;
     private final QueryHandler queries;
     private final DeferredTask advanceTask;
+    private final long startTimeMs;
+    private long lastDecisionTimeUs;
+    private boolean wasWitnessed;
     private boolean balancerDue;
     private boolean closed;
 
     /** The replica must have applied an entry of the term, so that its state includes every earlier decision. */
     public Leader(LeaderContext context, HealthProber prober, OperationRates operationRates) {
         this.context = context;
+        startTimeMs = context.getNowMs();
         proposer = new Proposer(context);
         directives = new DirectiveSender(context);
         loads = new ShardLoads(context);
@@ -151,8 +157,11 @@ public final class Leader implements StateListener {
     public void start() {
         operationRates.onFollowerTick(context.state());
         context.state().setListener(this);
-        proposer.submitAction(CoordinatorAction.newBuilder()
-                .setBeginTerm(BeginTerm.newBuilder().setLeaderNode(context.env().nodeId())));
+        BeginTerm.Builder begin = BeginTerm.newBuilder().setLeaderNode(context.env().nodeId());
+        if (context.getWitnesses().getShards().isEmpty()) {
+            begin.addAllWitnessShards(WitnessShards.chooseShards(context.state().getTopology()));
+        }
+        proposer.submitAction(CoordinatorAction.newBuilder().setBeginTerm(begin));
         proposer.flushActions();
         moves.inheritCopies();
 
@@ -161,6 +170,7 @@ public final class Leader implements StateListener {
         // Before the first lists, so that these do not defer the catch-ups of the previous term.
         jobs.advanceJobs();
         directives.markNewShards();
+        directives.markWitnessesChanged();
     }
 
     public void close() {
@@ -175,10 +185,20 @@ public final class Leader implements StateListener {
         return context.term();
     }
 
+    /** See {@link LeaderContext#isLeadershipWitnessed}. */
+    public boolean isLeadershipWitnessed() {
+        return context.isLeadershipWitnessed();
+    }
+
+    /** Returns whether a majority of the witness shards has logged every stop, start, abort and change of a node. */
+    public boolean areDecisionsWitnessed() {
+        return context.getWitnesses().isWitnessed(lastDecisionTimeUs);
+    }
+
     /** Takes a valid command or query. Returns false if it must be offered again later. */
     public boolean submitCall(AdminCall call) {
         AdminRequest request = call.getRequest();
-        if (dependsOnReports(request) && context.awaitsFirstReports()) {
+        if ((dependsOnReports(request) && context.awaitsFirstReports()) || awaitsFirstWitnesses(request)) {
             return false;
         }
         if (request.hasCommand()) {
@@ -192,6 +212,13 @@ public final class Leader implements StateListener {
         }
         answerQuery(call, () -> queries.createTask(request));
         return true;
+    }
+
+    /** Just after a failover, an immediate answer would show an acknowledged stop as unacknowledged. */
+    private boolean awaitsFirstWitnesses(AdminRequest request) {
+        return context.getNowMs() - startTimeMs < FIRST_WITNESS_TIMEOUT_MS
+                && (request.hasOutcome() || (request.hasStatus() && context.state().holds.isHeld()))
+                && !context.isLeadershipWitnessed();
     }
 
     /** Returns whether the reply to {@code request} describes the servers' health, or is decided by it or by their disks. */
@@ -227,7 +254,8 @@ public final class Leader implements StateListener {
 
     /** {@code previous} is the shard's report before this one, and {@code hadLeader} whether its sender was connected. */
     public void onReport(ShardReport report, ShardReport previous, boolean hadLeader) {
-        if (report.getShard() >= context.state().getTopology().getShardsCount()) {
+        if (report.getShard() >= context.state().getTopology().getShardsCount()
+                || report.getHistoryNumber() < context.state().getTopology().getHistoryNumber()) {
             return;
         }
         rollbackDetector.onReport(report);
@@ -237,6 +265,11 @@ public final class Leader implements StateListener {
         directives.onReport(report, !hadLeader || report.getRaftTerm() != previous.getRaftTerm());
         int freeSlotCount = opener.getFreeSlotCount();
         moves.onReport(report);
+        if (!wasWitnessed && context.isLeadershipWitnessed()) {
+            // The receipts that arrived before the witnesses' reports were ignored.
+            wasWitnessed = true;
+            moves.replayReports();
+        }
         commands.onReport(report.getShard());
         balancerDue |= report.getTerm() != previous.getTerm() || opener.getFreeSlotCount() > freeSlotCount;
         advanceTask.request();
@@ -336,6 +369,12 @@ public final class Leader implements StateListener {
     @Override
     public void onDrainEnded() {
         commands.onDrainEnded();
+    }
+
+    @Override
+    public void onWitnessesNeeded() {
+        lastDecisionTimeUs = context.state().getTimeUs();
+        directives.markWitnessesChanged();
     }
 
     @Override

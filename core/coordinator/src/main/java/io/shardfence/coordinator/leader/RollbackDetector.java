@@ -71,9 +71,10 @@ final class RollbackDetector {
         Topology topology = context.state().getTopology();
         Decision decision = heartbeat.getPlacementDecision();
         boolean isServer = !Topologies.listCoordinators(topology).contains(node);
-        if (isServer && context.state().lacksPlacementDecision(decision)) {
+        boolean isOfParentHistory = heartbeat.getHistoryNumber() < topology.getHistoryNumber();
+        if (isServer && !isOfParentHistory && context.state().lacksPlacementDecision(decision)) {
             markRollback(MarkRollback.newBuilder().setServer(node).setDecision(decision));
-        } else if (Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), topology)) {
+        } else if (!isOfParentHistory && Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), topology)) {
             markRollback(MarkRollback.newBuilder().setServer(node));
         } else if (heartbeat.getTopologyVersion() > topology.getVersion()
                 || (isServer

@@ -72,7 +72,10 @@ public final class Cutover {
             return;
         }
         if (!tracked.copy.isReshard()) {
-            freezeMove(tracked);
+            // A leader that cannot commit would only keep the chunks unavailable.
+            if (context.isLeadershipWitnessed()) {
+                freezeMove(tracked);
+            }
             return;
         }
         tracked.setStage(MoveStage.CAUGHT_UP);
@@ -102,7 +105,7 @@ public final class Cutover {
             context.hitProbe(CoordinatorProbe.INHERITED_FREEZE_FOUND);
             enterFreeze(tracked);
         }
-        if (tracked.stage != MoveStage.FREEZING || !context.rules().isCurrentReceipt(receiptTerm, context.term())) {
+        if (tracked.stage != MoveStage.FREEZING || !context.isLeadershipWitnessed() || !context.rules().isCurrentReceipt(receiptTerm, context.term())) {
             return;
         }
         side.receipt = Receipt.newBuilder()

@@ -95,6 +95,12 @@ public final class DirectiveSender {
         flushTask.request();
     }
 
+    /** A stop waits for these lists, so they are sent first. */
+    public void markWitnessesChanged() {
+        context.getWitnesses().getShards().forEach(changedShards::addAndMoveToFirst);
+        flushTask.request();
+    }
+
     public void markAllChanged() {
         IntStream.range(0, context.state().getTopology().getShardsCount()).forEach(this::markChanged);
     }

@@ -26,6 +26,8 @@ final class Directives {
                 .addAllDecisions(context.state()
                         .decisions
                         .listDecisions(context.reports().getReport(shard).getDecision()))
+                .setTimeUs(context.state().getTimeUs())
+                .setHistoryNumber(topology.getHistoryNumber())
                 .setCoordinatorNode(context.env().nodeId())
                 .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
                 .setServesLoadedRows(context.state().restores.getRecord().getServesLoadedRows())

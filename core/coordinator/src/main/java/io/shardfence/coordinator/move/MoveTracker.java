@@ -52,6 +52,11 @@ public final class MoveTracker {
     /** Takes over the copies of earlier terms. */
     public void inheritCopies() {
         context.state().copies.getAll().forEach(this::onCopyAdded);
+        replayReports();
+    }
+
+    /** Acts on every shard's latest report again. */
+    public void replayReports() {
         for (int shard = 0; shard < context.state().getTopology().getShardsCount(); shard++) {
             onReport(context.reports().getReport(shard));
         }

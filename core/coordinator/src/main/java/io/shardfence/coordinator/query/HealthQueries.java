@@ -125,9 +125,10 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                         && member.getState() != ReplicaState.REPLICA_STATE_DISK_FULL);
     }
 
-    /** A retired shard holds no row. It matters only that it can answer stale routes and snapshots. */
+    /** A retired shard holds no row. Unless it is a witness shard, it matters only that it can answer stale routes and snapshots. */
     boolean isRetired(GroupCondition group) {
         return group.group() != Groups.COORDINATOR
+                && !context.getWitnesses().getShards().contains(group.group())
                 && context.state().membership.getStatus(group.group()) == ShardStatus.SHARD_STATUS_RETIRED;
     }
 

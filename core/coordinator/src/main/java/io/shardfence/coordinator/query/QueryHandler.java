@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.query;
 
+import io.shardfence.coordinator.state.CommandActions;
+import io.shardfence.coordinator.context.WitnessProgress;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.move.ShardLoads;
@@ -75,9 +77,18 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
 
     private AdminReply.Builder findOutcome(String id) {
         AuditRecord record = context.state().findCommand(id);
-        return record == null
-                ? createNotFound("no command with id " + id + " is recorded")
-                : AdminReply.newBuilder().setCommand(context.state().commands.createReply(record, true));
+        if (record == null) {
+            return createNotFound("no command with id " + id + " is recorded");
+        }
+        WitnessProgress witnesses = context.getWitnesses();
+        boolean awaitsWitnesses = WitnessProgress.needsWitnesses(record.getCommand(), record.getOutcome())
+                && !witnesses.isWitnessed(record.getTimeUs());
+        return AdminReply.newBuilder()
+                .setCommand(
+                        awaitsWitnesses
+                                ? CommandActions.createUnrecordedReply(
+                                        record.getCommand(), witnesses.createRetryable(record.getTimeUs()))
+                                : context.state().commands.createReply(record, true));
     }
 
     private static QueryTask listRecords(PageQuery query, BiFunction<String, Integer, AdminReply.Builder> partReader) {

@@ -60,7 +60,8 @@ public record StatusQueries(
                 .setLeader(getNodeName(context.env().nodeId()))
                 .setTerm(context.term())
                 .setMapVersion(state.getMapVersion())
-                .addAllHolds(HoldLists.limitDetails(state.getHolds()))
+                .addAllHolds(HoldLists.limitDetails(state.getHolds().stream().map(context.getWitnesses()::describeHold).toList()))
+                .addAllWitnessShards(context.getWitnesses().getShards())
                 .setTimeUs(context.getNowUs())
                 .setChunkCount(state.getTopology().getChunkCount())
                 .setShardCount(state.getTopology().getShardsCount())
@@ -191,6 +192,9 @@ public record StatusQueries(
         if (holds.stream().anyMatch(Hold::getAcknowledged)) {
             return "stopped by " + holds.size() + (holds.size() == 1 ? " hold" : " holds");
         }
+        if (!context.state().holds.isDraining(holds.get(0).getStopId())) {
+            return "a stop is " + context.getWitnesses().explainWait(holds.get(0).getSinceUs());
+        }
         List<Integer> shards = context.state().holds.getBlockers(holds.get(0).getStopId()).stream()
                 .flatMap(blocker -> blocker.getShardsList().stream())
                 .distinct()
@@ -206,14 +210,20 @@ public record StatusQueries(
             return blockedFormation;
         }
         if (status.getUnavailableShardCount() > 0) {
+            boolean isStopUnacknowledged = status.getHoldsCount() > 0
+                    && status.getHoldsList().stream().noneMatch(Hold::getAcknowledged);
             return Optional.of(
-                    status.getUnavailableShardCount() + " of " + status.getShardCount() + " shards are unavailable");
+                    status.getUnavailableShardCount() + " of " + status.getShardCount() + " shards are unavailable"
+                            + (isStopUnacknowledged ? ", and " + explainHolds(status.getHoldsList()) : ""));
         }
         if (status.getHoldsCount() > 0) {
             return Optional.of(explainHolds(status.getHoldsList()));
         }
         if (status.getBalanced()) {
             return Optional.of("the cluster is balanced");
+        }
+        if (!context.isLeadershipWitnessed()) {
+            return Optional.of("the leader is " + context.getWitnesses().explainWait(0));
         }
         for (Job job : status.getActiveJobsList()) {
             if (job.hasWaitingFor()) {

@@ -191,9 +191,13 @@ public final class ClusterState implements CoordinatorView {
         if (!Topologies.haveSamePlacement(topology, getTopology())) {
             membership.setPlacementDecision(decisions.recordDecision());
         } else if (decisions.isEmpty()
+                || (action.getIsDecision() && result.accepted())
                 || holds.isHeld() != wasHeld
                 || restores.getRecord().getVersion() != restoreVersion) {
             decisions.recordDecision();
+        }
+        if (action.getIsDecision() || action.getConfigure().hasChangeNode()) {
+            context.listener.onWitnessesNeeded();
         }
         context.traceEffect(effects -> {
             effects.setTimeUs(context.timeUs).setMapVersion(map.getVersion());
@@ -285,6 +289,10 @@ public final class ClusterState implements CoordinatorView {
 
     private boolean beginTerm(BeginTerm begin) {
         context.termStartTimeUs = context.timeUs;
+        if (getTopology().getWitnessShardsCount() == 0 && begin.getWitnessShardsCount() > 0) {
+            membership.publishTopology(getTopology().toBuilder().addAllWitnessShards(begin.getWitnessShardsList()));
+            context.listener.onWitnessesNeeded();
+        }
         timeline.addEvent(
                 "leader", Membership.getNodeName(getTopology(), begin.getLeaderNode()) + ", term " + context.term);
         return true;

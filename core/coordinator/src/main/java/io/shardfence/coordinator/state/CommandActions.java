@@ -64,11 +64,11 @@ public final class CommandActions {
         }
         CoordinatorAction.Builder action = CoordinatorAction.newBuilder();
         switch (command.getKindCase()) {
-            case STOP -> action.setStop(normalized).setCoordinatorsSettled(true);
-            case START -> action.setStart(normalized).setRejectsAmbiguousStart(true);
+            case STOP -> action.setStop(normalized).setIsDecision(true).setCoordinatorsSettled(true);
+            case START -> action.setStart(normalized).setIsDecision(true).setRejectsAmbiguousStart(true);
             case RESHARD, DRAIN ->
                 action.setBeginJob(normalized).setRejectsAbsentTarget(true).setReservesRules(true);
-            case ABORT -> action.setAbort(normalized).setAlwaysKeepsServer(true);
+            case ABORT -> action.setAbort(normalized).setIsDecision(true).setAlwaysKeepsServer(true);
             case CHANGE_NODE ->
                 action.setConfigure(normalized).setRequiresOneSpelling(true).setRecordsJoinId(true);
             default -> action.setConfigure(normalized);

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * The last {@link Decision} of every leadership. Decisions are the changes of a move, of the placement and of a restore,
- * and the beginning and end of being held. None occurs during volume snapshots. See journal/decisions/rollback-guard.md.
+ * and every stop, start and abort. See journal/decisions/rollback-guard.md.
  */
 public final class DecisionHistory {
     /** Every leader sends every shard a list, so a shard rarely lags by more leaderships. */

@@ -14,6 +14,9 @@ public interface StateListener {
     /** A stop or abort that was draining has its definite outcome. */
     default void onDrainEnded() {}
 
+    /** The action's effect or reply waits for the witness shards, also if it is a replay. */
+    default void onWitnessesNeeded() {}
+
     /** The chunk count has doubled, so every earlier chunk index is void. */
     default void onChunksSplit() {}
 

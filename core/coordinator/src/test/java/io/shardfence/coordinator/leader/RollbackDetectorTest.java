@@ -1,5 +1,7 @@
 package io.shardfence.coordinator.leader;
 
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.AdminRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -57,10 +59,9 @@ class RollbackDetectorTest {
     /** Volume snapshots under a hold, with the coordinators' first. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 6})
-    void lostElectionsAndCommandsUnderAHoldDoNotStopMoves(int lostTermCount) {
+    void lostElectionsAndSettingsUnderAHoldDoNotStopMoves(int lostTermCount) {
         Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
         changeLeaders(lostTermCount);
-        cluster.runSuccessfully(Commands.createStop("backup", "backup"));
         cluster.runSuccessfully(
                 Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(7)));
         cluster.scheduler.runFor(1_000);
@@ -154,7 +155,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    void lostStopThatNoShardHasSeenIsARollback() {
+    void acknowledgedStopThatIsLostAtOnceIsARollback() {
         cluster.releaseInitialHold();
         cluster.waitUntilBalanced();
         Map<Integer, FakeDisk> oldDisks = cluster.copyDisks();
@@ -165,8 +166,7 @@ class RollbackDetectorTest {
 
         StatusReply status = cluster.getStatus();
         assertThat(status.getHoldsList()).isEmpty();
-        KnownBugs.expectFailure(
-                "audit-10", () -> assertThat(status.getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON));
+        assertThat(status.getIdleReason()).isEqualTo(ClusterState.ROLLBACK_REASON);
     }
 
     @Test
@@ -210,11 +210,16 @@ class RollbackDetectorTest {
     private void toggleHoldInNewTerms(int termCount) {
         cluster.waitUntil(() -> cluster.findLeader() != 0);
         for (int term = 0; term < termCount; term++) {
-            cluster.runSuccessfully(Commands.createStart(
-                    "start-" + term, StartCommand.newBuilder().setAll(true)));
-            cluster.runSuccessfully(Commands.createStop("stop-" + term));
+            logWithoutWitnesses(Commands.createStart("start-" + term, StartCommand.newBuilder().setAll(true)));
+            logWithoutWitnesses(Commands.createStop("stop-" + term));
             changeLeaders(1);
         }
+    }
+
+    private void logWithoutWitnesses(Command command) {
+        cluster.runRequest(AdminRequest.newBuilder().setCommand(command).setTimeoutMs(200));
+        assertThat(cluster.getView().findCommand(command.getId()).getOutcome().getStatus())
+                .isEqualTo(OutcomeStatus.OUTCOME_STATUS_OK);
     }
 
     private void changeLeaders(int termCount) {

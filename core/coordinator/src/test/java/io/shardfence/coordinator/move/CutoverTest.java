@@ -1,5 +1,6 @@
 package io.shardfence.coordinator.move;
 
+import io.shardfence.coordinator.fixture.Specs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -88,11 +89,13 @@ class CutoverTest {
 
     @Test
     void receiptsOfAnAbortedMoveDoNotCommitTheNextMoveOfItsCopy() {
+        CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpecWithLastWitness(2, 0, 0));
         cluster.shards.prepares = false;
         cluster.runSuccessfully(Commands.createReshard("job", "0%..100%", 1));
         cluster.releaseInitialHold();
         cluster.waitUntil(() -> !cluster.shards.getFrozenMoves(0).isEmpty());
-        cluster.network.addFilter((sender, receiver, lane, message) -> !message.hasDirective());
+        cluster.network.addFilter((sender, receiver, lane, message) ->
+                !message.hasDirective() || message.getDirective().getShard() == 2);
         cluster.runSuccessfully(Commands.createStop("stop"));
         cluster.runSuccessfully(Commands.createStart("start"));
         cluster.waitUntil(() -> cluster.getMoveIds().contains(2L));

@@ -142,7 +142,9 @@ class HealingTest {
 
     @Test
     void dryRunOfADrainNamesItsRuleAndTheRetiredShardIsNoProblem() {
-        CoordinatorCluster cluster = new CoordinatorCluster(20, 20, 20);
+        ClusterSpec.Builder spec = Specs.createSpec(3, 20, 20, 20);
+        spec.getTopologyBuilder().addWitnessShards(0);
+        CoordinatorCluster cluster = new CoordinatorCluster(spec);
         cluster.runSuccessfully(Commands.createReshard("pin", "0%..75%", 1, 2));
         cluster.releaseInitialHold();
         cluster.waitUntilBalanced();

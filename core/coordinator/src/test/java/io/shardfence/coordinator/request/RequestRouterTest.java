@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 class RequestRouterTest {
     private static final Command STOP = Commands.createStop("stop");
 
-    private final CoordinatorCluster cluster = new CoordinatorCluster(2, 0);
+    private final CoordinatorCluster cluster = new CoordinatorCluster(Specs.createSpecWithLastWitness(2, 0, 0));
 
     @Test
     void stopNamesBlockingMoveAndShardAndRetrySucceeds() {

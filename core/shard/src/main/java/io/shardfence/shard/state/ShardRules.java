@@ -13,8 +13,12 @@ public class ShardRules {
     /**
      * The term fence: a directive applies only if its (term, sequence) is above that of the last one applied, and it includes
      * the decisions from which that one was derived. Only a coordinator that has lost entries lacks one, or begins a term twice.
+     * A child history replaces the fence, because an operator has declared the lost decisions void.
      */
     public boolean isAboveFence(Directive directive, Directive fence) {
+        if (directive.getHistoryNumber() != fence.getHistoryNumber()) {
+            return directive.getHistoryNumber() > fence.getHistoryNumber();
+        }
         return directive.getTerm() != fence.getTerm()
                 ? directive.getTerm() > fence.getTerm() && Decisions.includesFence(directive, fence)
                 : directive.getSequence() > fence.getSequence()
