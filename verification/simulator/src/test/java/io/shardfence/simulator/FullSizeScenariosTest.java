@@ -92,7 +92,8 @@ class FullSizeScenariosTest {
         assertThat(committed.getUndecidedMoves()).isEmpty();
 
         network.setDefaultProfile(LinkProfile.LAN);
-        simulation.requireOutcome(Commands.createStartByStopId("resume", "slow"), OUTCOME_STATUS_OK);
+        // The reply waits for the witness shards, and the cut must precede the recipient's next directive.
+        simulation.getOperator().sendCommand(Commands.createStartByStopId("resume", "slow"), OperatorClient.MAX_TIMEOUT_MS, reply -> {});
         simulation.waitUntil("another move commits", () -> committed.getMapVersion() > slowStop.getMapVersion());
         int shard = committed
                 .getCommittedMoves()

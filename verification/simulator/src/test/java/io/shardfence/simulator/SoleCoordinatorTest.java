@@ -1,5 +1,6 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.workload.OperatorClient;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.CommandReply;
@@ -149,7 +150,7 @@ class SoleCoordinatorTest {
     @Test
     void secondVoterWaitsUntilTheWitnessShardsHaveItsAddition() {
         simulation.startCluster();
-        FakeNetwork.Filter dropDirectives = (sender, receiver, lane, message) -> !message.hasDirective();
+        FakeNetwork.MessageFilter dropDirectives = (sender, receiver, lane, message) -> !message.hasDirective();
         cluster.getNetwork().addFilter(dropDirectives);
         addCoordinators();
         assertThat(countVoters()).isOne();
@@ -181,7 +182,8 @@ class SoleCoordinatorTest {
                 .matches(waiting -> waiting.getMissingNodesList().equals(List.of(2)) && waiting.getTrustResumes());
 
         founder.getRaftHost().trustDisks();
-        simulation.requireOutcome(Commands.createStop("stop", "audit"), OUTCOME_STATUS_OK);
+        simulation.requireOutcome(
+                Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(2)), OUTCOME_STATUS_OK);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardfence.simulator.conformance;
 
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
 import io.shardfence.model.Step;
@@ -49,8 +50,12 @@ final class CounterexampleReplay {
     CounterexampleReplay(List<Step> steps, RuleSet rules) {
         this.steps = steps;
         // As in the model, shard 0 is the donor and shard 1 the recipient. With two chunks the balancer moves one.
-        simulation = new Simulation(SEED, ClusterShape.createStopped(3, 2, 2, 1, 1), rules, KEY_COUNT);
+        // Shard 2 is the only witness, because the gate withholds the reports of the others.
+        simulation = new Simulation(SEED, ClusterShape.createStopped(3, 3, 2, 1, 1), rules, KEY_COUNT);
         cluster = simulation.getCluster();
+        ClusterSpec.Builder spec = cluster.getClusterFile().toBuilder();
+        spec.getTopologyBuilder().addWitnessShards(2);
+        cluster.setClusterFile(spec.build());
         recorder = TraceRecorder.attachTo(cluster);
         operator = simulation.getOperator();
     }
@@ -84,8 +89,8 @@ final class CounterexampleReplay {
                 .plusHours(12)
                 .truncatedTo(ChronoUnit.MINUTES);
         setSchedule("close-schedule", DailyWindows.newBuilder().addWindows(later + "-" + later.plusMinutes(1)));
-        simulation.requireOutcome(Commands.createStartByHold("initial-start", HOLD), OutcomeStatus.OUTCOME_STATUS_OK);
         simulation.startCluster();
+        simulation.requireOutcome(Commands.createStartByHold("initial-start", HOLD), OutcomeStatus.OUTCOME_STATUS_OK);
         simulation.runOperations(OperationType.SET, simulation.getAllKeys());
     }
 
