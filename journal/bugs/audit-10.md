@@ -6,13 +6,7 @@
 
 **Fix and cost.** See [the rollback guard](../decisions/rollback-guard.md). `RollbackIsFenced` now holds without exceptions.
 
-**What remains.** If the coordinators lose a stop that no shard saw, every remaining disk is as it would be without that stop, so nothing can detect it. It takes `recover --trust-disks` on an old disk, or old disks on several coordinators.
+**What remained until 0.7.0.** If the coordinators lost a stop that no shard had seen, every remaining disk was as it would be without that stop. I argued that no fix keeps promise 8, which
+required an OK while no server was reachable. That was a choice and no law: a stop may be refused, and no snapshot could be taken then. [Witness shards](../decisions/witness-shards.md) close it.
 
-**No fix keeps promise 8.** Take a stop with no committed move in flight, while no server is reachable. Promise 8 requires its OK, since only the coordinators are involved, so the stop is on their disks alone.
-Now put back their disks from just before it. Every disk and every message is as in a run in which the stop was never sent, and there promise 8 requires the moves to go on. So they go on in both.
-A witness among the servers would make each stop wait for servers, and would only raise the number of disks whose rollback hides it. One old disk cannot cause this, so promise 9 holds.
-`start --stop-id` detects it afterwards, because the stop is unknown. The impossibility is by reasoning.
-
-**Tests.** `RollbackDetectorTest.electionsAndDecisionsBeforeTheFirstReportDoNotHideARollback` and `lostStopThatShardsHaveSeenIsARollback`, and the races `decisions-are-counted` and `repeated-term-passes`.
-
-**Expected to fail.** `RollbackDetectorTest.lostStopThatNoShardHasSeenIsARollback`.
+**Tests.** `RollbackDetectorTest.electionsAndDecisionsBeforeTheFirstReportDoNotHideARollback` and `acknowledgedStopThatIsLostAtOnceIsARollback`, `WitnessShardsTest`, and the races `decisions-are-counted` and `repeated-term-passes`.

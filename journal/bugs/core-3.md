@@ -26,7 +26,7 @@ and acknowledged a stop alone. It now waits like any other. And `recover --trust
 
 **Limit.** All witnesses can be ignorant only through further wrong disks: two of three servers, one of which has heard no coordinator since before the growth, or removed servers that still run.
 
-## Why the remainder has no fix
+## Why the election cannot be prevented
 
 Each pair of histories gives the restarted coordinator C the same disk, file and messages, for any length of time. So C acts the same in both.
 
@@ -52,4 +52,6 @@ No rule before t helps, because the copies precede the growth, and no rule after
 
 **Test.** `SoleCoordinatorTest`, and the races of `GrownGroupHasNoSoleVoter`.
 
-**Expected to fail.** `SoleCoordinatorTest.diskFromBeforeTheGrowthDoesNotElectItselfBesideAnOutdatedServer`.
+**Closed in 0.7.0.** The argument above shows that C may be *elected*. The promise needs only that it does not *acknowledge*, and a heartbeat was too weak a witness: in history B with three servers no shard
+can commit. With [witness shards](../decisions/witness-shards.md) C answers `retryable` (`SoleCoordinatorTest.diskFromBeforeTheGrowthAcknowledgesNoStopBesideOutdatedServers`). What remains is a complete
+copy of the cluster, of which the stop is true.

@@ -17,6 +17,6 @@ A fence with a lost term but a known decision makes the leader confirm its leade
 **The same mistake in topology versions.** Leader weights, disk sizes and maintenance raise the version under a hold, so a restored server can be ahead of the coordinators. By reading, it would ignore their next topologies, and its
 `converged_topology_version` would end a replica change that had not begun. A topology now names its last placement decision. The leader passes a lost version, logs a rollback for a lost placement, and ends a change only if the reported voters are among its targets.
 
-**Cost.** One election after such a restore. One small record for each coordinator leadership that decides anything. Up to 4 decisions in a directive. A second hold, or an abort under a hold, that is lost is no longer noticed by chance.
+**Cost.** One election after such a restore. One small record for each coordinator leadership that decides anything. Up to 4 decisions in a directive. A second hold, or an abort under a hold, was no decision until [witness shards](witness-shards.md) made every stop, start and abort one.
 
 **Tests.** `RollbackDetectorTest`, `ShardRulesTest`, `VolumeRestoreTest`, `rollback.pml`.
