@@ -1,6 +1,5 @@
 package io.shardfence.cli.query;
 
-import io.shardfence.cli.support.ShardLists;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.cli.job.JobText;
@@ -9,6 +8,7 @@ import io.shardfence.cli.support.Durations;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.HoldText;
 import io.shardfence.cli.support.OutcomeText;
+import io.shardfence.cli.support.ShardLists;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
 import io.shardfence.config.NodeEntry;

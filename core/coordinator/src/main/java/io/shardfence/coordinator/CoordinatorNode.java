@@ -133,7 +133,10 @@ public final class CoordinatorNode implements Endpoint {
                 },
                 raftOptions);
         possibleVoters = new PossibleVoters(
-                spec.getTopology(), this::getTopology, () -> machine == null ? null : machine.getState(), this::areDecisionsWitnessed);
+                spec.getTopology(),
+                this::getTopology,
+                () -> machine == null ? null : machine.getState(),
+                this::areDecisionsWitnessed);
         raftHost.setGrowthEvidence(possibleVoters);
         handover = new LinkHandover(env, liveness, raftHost);
     }

@@ -1,6 +1,5 @@
 package io.shardfence.coordinator;
 
-import java.util.function.BooleanSupplier;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Groups;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,11 @@ final class PossibleVoters implements GrowthEvidence {
     /** By server, from its last heartbeat since this start. */
     private final Map<Integer, List<Integer>> savedCoordinators = new TreeMap<>();
 
-    PossibleVoters(Topology clusterFile, Supplier<Topology> topology, Supplier<@Nullable ClusterState> appliedState, BooleanSupplier areDecisionsWitnessed) {
+    PossibleVoters(
+            Topology clusterFile,
+            Supplier<Topology> topology,
+            Supplier<@Nullable ClusterState> appliedState,
+            BooleanSupplier areDecisionsWitnessed) {
         this.areDecisionsWitnessed = areDecisionsWitnessed;
         this.topology = topology;
         this.appliedState = appliedState;

@@ -93,7 +93,10 @@ class FullSizeScenariosTest {
 
         network.setDefaultProfile(LinkProfile.LAN);
         // The reply waits for the witness shards, and the cut must precede the recipient's next directive.
-        simulation.getOperator().sendCommand(Commands.createStartByStopId("resume", "slow"), OperatorClient.MAX_TIMEOUT_MS, reply -> {});
+        simulation
+                .getOperator()
+                .sendCommand(
+                        Commands.createStartByStopId("resume", "slow"), OperatorClient.MAX_TIMEOUT_MS, reply -> {});
         simulation.waitUntil("another move commits", () -> committed.getMapVersion() > slowStop.getMapVersion());
         int shard = committed
                 .getCommittedMoves()

@@ -1,26 +1,25 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.Settings;
-import io.shardfence.simulator.workload.OperatorClient;
-import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.CommandReply;
-import io.shardfence.fakes.FakeNetwork;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
+import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.OutcomeStatus;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.workload.OperatorClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,10 +138,11 @@ class SoleCoordinatorTest {
         List.of(2, 5, 6).forEach(node -> nodes.getNetwork().isolateNodes(List.of(node)));
         nodes.getNode(1).start();
         nodes.getNode(3).start();
-        larger.waitUntil("the founder leads", () -> nodes.getNode(1).getCoordinator().isLeader());
+        larger.waitUntil(
+                "the founder leads", () -> nodes.getNode(1).getCoordinator().isLeader());
 
-        CommandReply reply = larger.awaitResult(callback ->
-                outdatedOperator.sendCommand(Commands.createStop("stop", "audit"), OperatorClient.MAX_TIMEOUT_MS, callback));
+        CommandReply reply = larger.awaitResult(callback -> outdatedOperator.sendCommand(
+                Commands.createStop("stop", "audit"), OperatorClient.MAX_TIMEOUT_MS, callback));
 
         assertThat(reply.getOutcome().getStatus()).isEqualTo(OutcomeStatus.OUTCOME_STATUS_RETRYABLE);
     }
@@ -183,7 +183,8 @@ class SoleCoordinatorTest {
 
         founder.getRaftHost().trustDisks();
         simulation.requireOutcome(
-                Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(2)), OUTCOME_STATUS_OK);
+                Commands.createSettingsUpdate("set", Settings.newBuilder().setMaxConcurrentMoves(2)),
+                OUTCOME_STATUS_OK);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.context;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.Blocker;
@@ -10,7 +8,9 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ShardReport;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a majority of the witness shards has logged of this leadership, by their latest reports. A shard refuses every directive

@@ -1,11 +1,11 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.coordinator.context.WitnessProgress;
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.context.ServerStates;
+import io.shardfence.coordinator.context.WitnessProgress;
 import io.shardfence.coordinator.job.CapacityCheck;
 import io.shardfence.coordinator.move.DirectiveSender;
 import io.shardfence.coordinator.move.MoveTracker;
@@ -209,7 +209,8 @@ final class CommandHandler {
         if (!call.isAnswered()
                 && (WitnessProgress.needsWitnesses(command, reply.getOutcome()) || isDraining(reply))
                 && !context.state().isRolledBack()) {
-            unwitnessedCalls.put(call, new WitnessWait(reply.getReplayed(), context.state().getTimeUs()));
+            unwitnessedCalls.put(
+                    call, new WitnessWait(reply.getReplayed(), context.state().getTimeUs()));
         } else {
             onApplied(call, reply);
         }
@@ -306,7 +307,9 @@ final class CommandHandler {
         CommandActions commands = context.state().commands;
         CommandReply reply = commands.createReply(Objects.requireNonNull(commands.findRecord(getId(call))), replayed);
         // A stop that a start has released while it waited is a replay even to its own caller.
-        return Outcomes.isReleasedStop(reply) ? reply.toBuilder().setReplayed(true).build() : reply;
+        return Outcomes.isReleasedStop(reply)
+                ? reply.toBuilder().setReplayed(true).build()
+                : reply;
     }
 
     private static String getId(AdminCall call) {

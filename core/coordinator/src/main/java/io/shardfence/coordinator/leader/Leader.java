@@ -1,6 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.WitnessShards;
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
 import io.shardfence.coordinator.balance.ChunkSplitter;
@@ -36,6 +35,7 @@ import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.Queries;
+import io.shardfence.protocol.WitnessShards;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -157,7 +157,8 @@ public final class Leader implements StateListener {
     public void start() {
         operationRates.onFollowerTick(context.state());
         context.state().setListener(this);
-        BeginTerm.Builder begin = BeginTerm.newBuilder().setLeaderNode(context.env().nodeId());
+        BeginTerm.Builder begin =
+                BeginTerm.newBuilder().setLeaderNode(context.env().nodeId());
         if (context.getWitnesses().getShards().isEmpty()) {
             begin.addAllWitnessShards(WitnessShards.chooseShards(context.state().getTopology()));
         }
@@ -217,7 +218,8 @@ public final class Leader implements StateListener {
     /** Just after a failover, an immediate answer would show an acknowledged stop as unacknowledged. */
     private boolean awaitsFirstWitnesses(AdminRequest request) {
         return context.getNowMs() - startTimeMs < FIRST_WITNESS_TIMEOUT_MS
-                && (request.hasOutcome() || (request.hasStatus() && context.state().holds.isHeld()))
+                && (request.hasOutcome()
+                        || (request.hasStatus() && context.state().holds.isHeld()))
                 && !context.isLeadershipWitnessed();
     }
 

@@ -105,7 +105,9 @@ public final class Cutover {
             context.hitProbe(CoordinatorProbe.INHERITED_FREEZE_FOUND);
             enterFreeze(tracked);
         }
-        if (tracked.stage != MoveStage.FREEZING || !context.isLeadershipWitnessed() || !context.rules().isCurrentReceipt(receiptTerm, context.term())) {
+        if (tracked.stage != MoveStage.FREEZING
+                || !context.isLeadershipWitnessed()
+                || !context.rules().isCurrentReceipt(receiptTerm, context.term())) {
             return;
         }
         side.receipt = Receipt.newBuilder()

@@ -1,13 +1,13 @@
 package io.shardfence.coordinator.query;
 
-import io.shardfence.coordinator.state.CommandActions;
-import io.shardfence.coordinator.context.WitnessProgress;
 import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.QueryTask;
+import io.shardfence.coordinator.context.WitnessProgress;
 import io.shardfence.coordinator.move.ShardLoads;
 import io.shardfence.coordinator.placement.NodePlanTask;
 import io.shardfence.coordinator.state.ChunkMap;
 import io.shardfence.coordinator.state.ClusterState;
+import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;

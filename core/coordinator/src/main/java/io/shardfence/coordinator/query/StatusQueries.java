@@ -60,7 +60,9 @@ public record StatusQueries(
                 .setLeader(getNodeName(context.env().nodeId()))
                 .setTerm(context.term())
                 .setMapVersion(state.getMapVersion())
-                .addAllHolds(HoldLists.limitDetails(state.getHolds().stream().map(context.getWitnesses()::describeHold).toList()))
+                .addAllHolds(HoldLists.limitDetails(state.getHolds().stream()
+                        .map(context.getWitnesses()::describeHold)
+                        .toList()))
                 .addAllWitnessShards(context.getWitnesses().getShards())
                 .setTimeUs(context.getNowUs())
                 .setChunkCount(state.getTopology().getChunkCount())
@@ -193,7 +195,8 @@ public record StatusQueries(
             return "stopped by " + holds.size() + (holds.size() == 1 ? " hold" : " holds");
         }
         if (!context.state().holds.isDraining(holds.get(0).getStopId())) {
-            return "a stop is " + context.getWitnesses().explainWait(holds.get(0).getSinceUs());
+            return "a stop is "
+                    + context.getWitnesses().explainWait(holds.get(0).getSinceUs());
         }
         List<Integer> shards = context.state().holds.getBlockers(holds.get(0).getStopId()).stream()
                 .flatMap(blocker -> blocker.getShardsList().stream())
@@ -210,8 +213,8 @@ public record StatusQueries(
             return blockedFormation;
         }
         if (status.getUnavailableShardCount() > 0) {
-            boolean isStopUnacknowledged = status.getHoldsCount() > 0
-                    && status.getHoldsList().stream().noneMatch(Hold::getAcknowledged);
+            boolean isStopUnacknowledged =
+                    status.getHoldsCount() > 0 && status.getHoldsList().stream().noneMatch(Hold::getAcknowledged);
             return Optional.of(
                     status.getUnavailableShardCount() + " of " + status.getShardCount() + " shards are unavailable"
                             + (isStopUnacknowledged ? ", and " + explainHolds(status.getHoldsList()) : ""));

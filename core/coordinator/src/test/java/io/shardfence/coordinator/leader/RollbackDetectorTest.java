@@ -1,7 +1,5 @@
 package io.shardfence.coordinator.leader;
 
-import io.shardfence.protocol.wire.OutcomeStatus;
-import io.shardfence.protocol.wire.AdminRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
@@ -9,8 +7,8 @@ import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.ClusterSpec;
@@ -18,6 +16,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.RecordBackupCommand;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StartCommand;
@@ -210,7 +209,8 @@ class RollbackDetectorTest {
     private void toggleHoldInNewTerms(int termCount) {
         cluster.waitUntil(() -> cluster.findLeader() != 0);
         for (int term = 0; term < termCount; term++) {
-            logWithoutWitnesses(Commands.createStart("start-" + term, StartCommand.newBuilder().setAll(true)));
+            logWithoutWitnesses(Commands.createStart(
+                    "start-" + term, StartCommand.newBuilder().setAll(true)));
             logWithoutWitnesses(Commands.createStop("stop-" + term));
             changeLeaders(1);
         }

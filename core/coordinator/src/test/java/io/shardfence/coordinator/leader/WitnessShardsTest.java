@@ -50,7 +50,10 @@ class WitnessShardsTest {
             assertThat(reply.getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
             assertThat(reply.getSafeToSnapshot()).isFalse();
             assertThat(reply.getOutcome().getBlockersList())
-                    .containsExactly(Blocker.newBuilder().addAllShards(List.of(2, 3)).setWitness(true).build());
+                    .containsExactly(Blocker.newBuilder()
+                            .addAllShards(List.of(2, 3))
+                            .setWitness(true)
+                            .build());
         }
         assertThat(readOutcome(command).getOutcome().getStatus()).isEqualTo(OUTCOME_STATUS_RETRYABLE);
 
@@ -67,13 +70,17 @@ class WitnessShardsTest {
         cluster.runCommand(STOP);
 
         assertThat(cluster.getStatus().getWitnessShardsList()).isEqualTo(WITNESSES);
-        assertThat(cluster.getStatus().getHoldsList()).extracting(Hold::getAcknowledged).containsExactly(false);
+        assertThat(cluster.getStatus().getHoldsList())
+                .extracting(Hold::getAcknowledged)
+                .containsExactly(false);
         assertThat(cluster.getStatus().getIdleReason()).contains("witness shards [2, 3, 4], of which [2, 4]");
 
         cluster.shards.silentShards.clear();
         cluster.scheduler.runFor(5_000);
         cluster.stepDown();
-        assertThat(cluster.getStatus().getHoldsList()).extracting(Hold::getAcknowledged).containsExactly(true);
+        assertThat(cluster.getStatus().getHoldsList())
+                .extracting(Hold::getAcknowledged)
+                .containsExactly(true);
     }
 
     /** Neither changes whether the cluster is held. */
@@ -142,9 +149,12 @@ class WitnessShardsTest {
         larger.shards.deadServers.add(server);
         larger.scheduler.runFor(5_000);
 
-        assertThat(larger.getStatus().getProblemsList()).extracting(GroupProblem::getGroup).contains("shard 2");
+        assertThat(larger.getStatus().getProblemsList())
+                .extracting(GroupProblem::getGroup)
+                .contains("shard 2");
         larger.waitUntil(() -> larger.countReplicas(server) == 0);
-        assertThat(larger.getView().getTopology().getShards(2).getReplicasList()).hasSize(3);
+        assertThat(larger.getView().getTopology().getShards(2).getReplicasList())
+                .hasSize(3);
     }
 
     @Test
@@ -164,7 +174,8 @@ class WitnessShardsTest {
     }
 
     private CommandReply readOutcome(Command command) {
-        return cluster.runRequest(AdminRequest.newBuilder().setOutcome(OutcomeQuery.newBuilder().setId(command.getId())))
+        return cluster.runRequest(AdminRequest.newBuilder()
+                        .setOutcome(OutcomeQuery.newBuilder().setId(command.getId())))
                 .getCommand();
     }
 

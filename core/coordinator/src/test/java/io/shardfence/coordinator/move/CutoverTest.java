@@ -1,9 +1,9 @@
 package io.shardfence.coordinator.move;
 
-import io.shardfence.coordinator.fixture.Specs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.coordinator.fixture.CoordinatorCluster;
+import io.shardfence.coordinator.fixture.Specs;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.CopyRecord;

@@ -202,7 +202,7 @@ class RequestRouterTest {
                 .contains("overloaded");
 
         assertThat(cluster.runCommand(STOP).getSafeToSnapshot()).isTrue();
-        cluster.runSuccessfully(Commands.createStart("start"));
+        cluster.runSuccessfully(Commands.createStartByStopId("start", "stop"));
         assertThat(cluster.getStatus().getLeader()).isNotEmpty();
     }
 

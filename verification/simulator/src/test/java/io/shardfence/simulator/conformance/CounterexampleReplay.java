@@ -1,12 +1,12 @@
 package io.shardfence.simulator.conformance;
 
-import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
 import io.shardfence.model.Step;
 import io.shardfence.model.TraceEvent;
 import io.shardfence.model.TraceEvent.Kind;
 import io.shardfence.protocol.wire.AdminReply;
+import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.OutcomeStatus;
