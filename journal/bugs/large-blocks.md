@@ -7,4 +7,4 @@ The JDK requires the file system's block size, which is larger on ZFS and can be
 
 **Limit.** The sync marker copies 4 KiB. If a power failure makes a larger block unreadable as a whole, the records before the copied page are lost on that disk. The start reports that as corruption, and the node rebuilds from its peers.
 
-**Test.** `StoreReplacementTest.unreadablePageOfAnInterruptedCommitLosesNoRow`, in which a preloaded library reports blocks of 16 KiB.
+**Test.** `StoreReplacementTest.unreadablePageOfAnInterruptedCommitLosesNoRow`, in which a preloaded library reports blocks of 16 KiB. Its first version passed without the fix: the library changed only `statvfs`, and a channel takes its alignment from `fstatvfs`.

@@ -138,11 +138,19 @@ int open64(const char *path, int flags, ...) {
 ssize_t pread(int, void *, size_t, off_t) __attribute__((alias("pread64")));
 int open(const char *, int, ...) __attribute__((alias("open64")));
 
-int statvfs64(const char *path, struct statvfs64 *status) {
-    int (*original)(const char *, struct statvfs64 *) = dlsym(RTLD_NEXT, "statvfs64");
-    int result = original(path, status);
+static int enlarge_blocks(int result, struct statvfs64 *status) {
     if (result == 0 && has_fault("large-blocks")) {
         status->f_frsize = 16384;
     }
     return result;
+}
+
+int statvfs64(const char *path, struct statvfs64 *status) {
+    int (*original)(const char *, struct statvfs64 *) = dlsym(RTLD_NEXT, "statvfs64");
+    return enlarge_blocks(original(path, status), status);
+}
+
+int fstatvfs64(int descriptor, struct statvfs64 *status) {
+    int (*original)(int, struct statvfs64 *) = dlsym(RTLD_NEXT, "fstatvfs64");
+    return enlarge_blocks(original(descriptor, status), status);
 }
