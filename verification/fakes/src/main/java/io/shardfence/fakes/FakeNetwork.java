@@ -207,7 +207,7 @@ public final class FakeNetwork {
         } else if (port.getProcess().isPaused()) {
             port.getProcess().scheduleUs(0, () -> deliverMessage(sender, status, receiver, bytes));
         } else if (sender == receiver || port.acceptPeerStatus(sender, status)) {
-            port.deliverMessage(sender, Protos.parse(Envelope.parser(), bytes));
+            port.receiveMessage(sender, Protos.parse(Envelope.parser(), bytes));
         } else {
             refuseConnection(sender, receiver);
         }

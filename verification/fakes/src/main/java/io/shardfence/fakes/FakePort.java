@@ -54,6 +54,7 @@ public final class FakePort implements Network {
     @Override
     public void send(int peer, Lane lane, Envelope message) {
         if (!process.isCrashed()) {
+            process.recordMessage(message.getSerializedSize());
             network.send(address, peer, lane, message);
         }
     }
@@ -94,7 +95,17 @@ public final class FakePort implements Network {
         return Histories.areCompatible(historyStatus, status);
     }
 
-    void deliverMessage(int sender, Envelope message) {
+    /** A message that has a cost waits for the process's thread. */
+    void receiveMessage(int sender, Envelope message) {
+        if (process.hasMessageCost()) {
+            process.scheduleUs(0, () -> deliverMessage(sender, message));
+        } else {
+            deliverMessage(sender, message);
+        }
+    }
+
+    private void deliverMessage(int sender, Envelope message) {
+        process.recordMessage(message.getSerializedSize());
         List<Endpoint> receivers = message.hasTransfer() ? transferEndpoints : endpoints;
         for (int index = 0; index < receivers.size(); index++) {
             receivers.get(index).onMessage(sender, message);

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 public final class FakeProcess implements Scheduler {
     private static final long MAX_CLOCK_ORIGIN_MS = 1L << 40;
 
-    /** Input is not delayed by work, so without this bound a loaded process would postpone its timers for ever. */
+    /** Without a message cost, input is not delayed by work, so without this bound a loaded process would postpone its timers for ever. */
     private static final long MAX_BUSY_US = 5_000;
 
     private final FakeScheduler scheduler;
@@ -19,6 +19,8 @@ public final class FakeProcess implements Scheduler {
     private final long clockOriginMs;
     private final List<FakeScheduler.Event> overdueEvents = new ArrayList<>();
     private final List<Runnable> crashListeners = new ArrayList<>();
+    private final RunQueue runQueue;
+    private MessageCost messageCost = MessageCost.NONE;
     private long wallClockOffsetUs;
     private long deferDelayUs;
     private long storeWriteCostUs;
@@ -30,6 +32,7 @@ public final class FakeProcess implements Scheduler {
     FakeProcess(FakeScheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
         this.random = random;
+        runQueue = new RunQueue(scheduler, this);
         clockOriginMs = random.nextLong(MAX_CLOCK_ORIGIN_MS);
     }
 
@@ -53,7 +56,7 @@ public final class FakeProcess implements Scheduler {
     }
 
     public Cancellable scheduleUs(long delayUs, Runnable task) {
-        return scheduler.enqueue(this, delayUs, task);
+        return hasMessageCost() ? runQueue.scheduleUs(delayUs, task) : scheduler.enqueue(this, delayUs, task);
     }
 
     @Override
@@ -74,6 +77,11 @@ public final class FakeProcess implements Scheduler {
     /** Makes each write to the state store advance the monotonic clock, so that time limits expire within a task. */
     public void setStoreWriteCostUs(long costUs) {
         storeWriteCostUs = costUs;
+    }
+
+    /** Makes each message that this process sends or receives occupy its thread, so that later events queue. */
+    public void setMessageCost(MessageCost cost) {
+        messageCost = cost;
     }
 
     /** Skews the wall clock. A later call is a clock step. */
@@ -124,7 +132,16 @@ public final class FakeProcess implements Scheduler {
     }
 
     void recordStoreWrite() {
-        busyUntilUs = scheduler.getNowUs() + Math.min(getBusyUs() + storeWriteCostUs, MAX_BUSY_US);
+        busyUntilUs =
+                Math.max(busyUntilUs, scheduler.getNowUs() + Math.min(getBusyUs() + storeWriteCostUs, MAX_BUSY_US));
+    }
+
+    boolean hasMessageCost() {
+        return !messageCost.equals(MessageCost.NONE);
+    }
+
+    void recordMessage(int byteCount) {
+        busyUntilUs = scheduler.getNowUs() + getBusyUs() + messageCost.getDurationUs(byteCount);
     }
 
     /** Returns whether the event may run now. A paused process keeps it for later. */
@@ -136,7 +153,7 @@ public final class FakeProcess implements Scheduler {
     }
 
     /** Returns how far the monotonic clock is ahead of the simulation's time. */
-    private long getBusyUs() {
+    long getBusyUs() {
         return Math.max(0, busyUntilUs - scheduler.getNowUs());
     }
 }

@@ -9,6 +9,7 @@ import io.shardfence.fakes.FakePort;
 import io.shardfence.fakes.FakeProcess;
 import io.shardfence.fakes.FakeSavedRows;
 import io.shardfence.fakes.FakeStateStore;
+import io.shardfence.fakes.MessageCost;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.NodeHistory;
@@ -40,6 +41,7 @@ public final class SimulatedNode {
     private long wallClockOffsetUs;
     private long deferDelayUs;
     private long storeWriteCostUs;
+    private MessageCost messageCost = MessageCost.NONE;
     private boolean retired;
     private boolean forcesBootstrap;
 
@@ -61,6 +63,7 @@ public final class SimulatedNode {
         process.setWallClockOffsetUs(wallClockOffsetUs);
         process.setDeferDelayUs(deferDelayUs);
         process.setStoreWriteCostUs(storeWriteCostUs);
+        process.setMessageCost(messageCost);
         try {
             startLogic(cluster.getNetwork().connect(getId(), process));
         } catch (DiskFailureException e) {
@@ -106,6 +109,11 @@ public final class SimulatedNode {
     public void setStoreWriteCostUs(long costUs) {
         storeWriteCostUs = costUs;
         process.setStoreWriteCostUs(costUs);
+    }
+
+    public void setMessageCost(MessageCost cost) {
+        messageCost = cost;
+        process.setMessageCost(cost);
     }
 
     public int getId() {
