@@ -1,5 +1,10 @@
 package io.shardfence.api.local;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
@@ -30,6 +35,9 @@ final class Startup implements AutoCloseable {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+    /** A node's first HTTP reply takes a second or more on a busy machine, so hundreds of nodes must not be asked in turn. */
+    private static final int MAX_CONCURRENT_PROBES = 128;
+
     private static final int LOG_EXCERPT_BYTES = 1_500;
 
     private final NodeProcesses processes;
@@ -53,11 +61,16 @@ final class Startup implements AutoCloseable {
                 nodes.stream().filter(node -> !isRunning(node)).toList();
         stoppedNodes.forEach(node -> checkPorts(node.entry()));
         stoppedNodes.forEach(node -> launches.add(launchNode(node)));
-        for (LocalNode node : stoppedNodes) {
-            if (!Polling.waitUntil(START_TIMEOUT, () -> isAnswering(node.entry()))) {
-                throw new LocalClusterException(node.entry().name() + " did not open its ports within "
-                        + START_TIMEOUT.toSeconds() + " s; see " + node.logFile());
-            }
+        ExecutorService probeThreads = Executors.newFixedThreadPool(MAX_CONCURRENT_PROBES);
+        try {
+            Map<LocalNode, CompletableFuture<Boolean>> probes = new LinkedHashMap<>();
+            stoppedNodes.forEach(node -> probes.put(
+                    node,
+                    CompletableFuture.supplyAsync(
+                            () -> Polling.waitUntil(START_TIMEOUT, () -> probeNode(node.entry(), QUERY_TIMEOUT)), probeThreads)));
+            probes.forEach(this::awaitProbe);
+        } finally {
+            probeThreads.shutdownNow();
         }
     }
 
@@ -163,10 +176,25 @@ final class Startup implements AutoCloseable {
         }
     }
 
+    private void awaitProbe(LocalNode node, CompletableFuture<Boolean> probe) {
+        boolean isDone = Polling.waitUntil(START_TIMEOUT, () -> {
+            checkLaunches();
+            return probe.isDone();
+        });
+        if (!isDone || !probe.join()) {
+            throw new LocalClusterException(node.entry().name() + " did not open its ports within "
+                    + START_TIMEOUT.toSeconds() + " s; see " + node.logFile());
+        }
+    }
+
     private boolean isAnswering(NodeEntry node) {
         checkLaunches();
+        return probeNode(node, PROBE_TIMEOUT);
+    }
+
+    private boolean probeNode(NodeEntry node, Duration timeout) {
         try {
-            return admin.withTimeout(PROBE_TIMEOUT).getNode(node).getNode().equals(node.name());
+            return admin.withTimeout(timeout).getNode(node).getNode().equals(node.name());
         } catch (AdminException e) {
             return false;
         }
