@@ -49,7 +49,7 @@ byte each;                /* live within one d_step */
 #define isCoordinator(n) ((n) < 2)
 #define isConnected(n, peer) CONTAINS(nodes[n].peers, peer)
 
-/* ---- Topologies, PeerNetwork, ProcessArbiter and RelayFlood ---- */
+/* ---- Topologies, PeerNetwork, ProcessArbiter and RelayForwarder ---- */
 
 #define hidesId(n, peer) \
   (isCoordinator(n) && !nodes[n].hasFormedShard \

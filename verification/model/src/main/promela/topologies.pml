@@ -19,7 +19,7 @@ mtype = {
 };
 mtype = {
   version_orders_placements, /* a server takes any higher version */
-  late_follower_relays,      /* a follower relays without matching a leader's log */
+  late_follower_relays,      /* a follower sends its own topology too */
   version_names_topology     /* a topology is identified by its version and placement */
 };
 
@@ -40,7 +40,7 @@ inline copyTopology(destination, source) {
   destination.placement = source.placement
 }
 
-/* ---- Coordinators: Membership, TopologyPublisher, TopologyRelay and RollbackDetector ---- */
+/* ---- Coordinators: Membership, TopologyPublisher and RollbackDetector ---- */
 
 inline Publish(next) {
   leader.version = next;

@@ -1,10 +1,5 @@
 package io.shardfence.api.local;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.admin.AdminException;
 import io.shardfence.config.ClusterFile;
@@ -20,9 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,7 +67,8 @@ final class Startup implements AutoCloseable {
             stoppedNodes.forEach(node -> probes.put(
                     node,
                     CompletableFuture.supplyAsync(
-                            () -> Polling.waitUntil(START_TIMEOUT, () -> probeNode(node.entry(), QUERY_TIMEOUT)), probeThreads)));
+                            () -> Polling.waitUntil(START_TIMEOUT, () -> probeNode(node.entry(), QUERY_TIMEOUT)),
+                            probeThreads)));
             probes.forEach(this::awaitProbe);
         } finally {
             probeThreads.shutdownNow();

@@ -5,10 +5,9 @@ import io.shardfence.coordinator.leader.Leader;
 import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.monitor.LinkHandover;
 import io.shardfence.coordinator.monitor.NodeLiveness;
+import io.shardfence.coordinator.monitor.ServerInbox;
 import io.shardfence.coordinator.monitor.ServerLinks;
-import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.coordinator.monitor.ShardReports;
-import io.shardfence.coordinator.monitor.TopologyRelay;
 import io.shardfence.coordinator.request.LocalReplica;
 import io.shardfence.coordinator.request.RequestRouter;
 import io.shardfence.coordinator.state.ClusterState;
@@ -37,7 +36,6 @@ import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
-import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.TokenRedemption;
 import io.shardfence.protocol.wire.Topology;
@@ -74,7 +72,7 @@ public final class CoordinatorNode implements Endpoint {
     private final NodeLiveness liveness;
     private final HealthProber prober;
     private final OperationRates operationRates;
-    private final TopologyRelay relay;
+    private final ServerInbox inbox;
     private final RequestRouter router;
     private final RaftHost raftHost;
     private final ServerLinks links;
@@ -101,14 +99,14 @@ public final class CoordinatorNode implements Endpoint {
             CoordinatorRules rules,
             RaftOptions raftOptions) {
         history = new NodeHistory(historyStore, directEnv.network());
-        links = new ServerLinks(directEnv, this::getTopology, history);
+        links = new ServerLinks(directEnv, this::isLeader, history);
         env = directEnv.withNetwork(links);
         this.spec = spec;
         this.bootstrap = bootstrap;
         topology = spec.getTopology();
         reports = new ShardReports(env.scheduler());
         operationRates = new OperationRates(env.scheduler(), reports);
-        relay = new TopologyRelay(env.network());
+        inbox = new ServerInbox(env.scheduler(), new InboxHandler());
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
         router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history);
@@ -214,8 +212,8 @@ public final class CoordinatorNode implements Endpoint {
             case RAFT -> onRaftBatch(peer, message.getRaft());
             case ADMIN_REQUEST -> router.onRequest(peer, message.getAdminRequest());
             case ADMIN_REPLY -> router.onReply(peer, message.getAdminReply());
-            case SHARD_REPORT -> onReport(peer, message.getShardReport());
-            case SERVER_HEARTBEAT -> onHeartbeat(peer, message.getServerHeartbeat(), false);
+            case SHARD_REPORT -> inbox.submitReport(peer, message.getShardReport());
+            case SERVER_HEARTBEAT -> inbox.submitHeartbeat(peer, message.getServerHeartbeat(), false);
             case HEALTH_PROBE_REPLY ->
                 prober.onReply(
                         message.getHealthProbeReply().getRoundId(),
@@ -235,6 +233,23 @@ public final class CoordinatorNode implements Endpoint {
     public void onDisconnect(int peer) {
         raftHost.onDisconnect(peer);
         if (peer > 0 && !links.isRelayed(peer)) {
+            inbox.submitDisconnection(peer);
+        }
+    }
+
+    private final class InboxHandler implements ServerInbox.Handler {
+        @Override
+        public void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
+            CoordinatorNode.this.onHeartbeat(peer, heartbeat, isRelayed);
+        }
+
+        @Override
+        public void onReport(int peer, ShardReport report) {
+            CoordinatorNode.this.onReport(peer, report);
+        }
+
+        @Override
+        public void onDisconnect(int peer) {
             reports.onDisconnect(peer);
             liveness.onDisconnect(peer);
             Leader leader = getLeader();
@@ -330,7 +345,7 @@ public final class CoordinatorNode implements Endpoint {
             return;
         }
         if (relayed.getMessage().hasServerHeartbeat()) {
-            onHeartbeat(relayed.getSource(), relayed.getMessage().getServerHeartbeat(), true);
+            inbox.submitHeartbeat(relayed.getSource(), relayed.getMessage().getServerHeartbeat(), true);
         } else {
             onMessage(relayed.getSource(), relayed.getMessage());
         }
@@ -349,7 +364,7 @@ public final class CoordinatorNode implements Endpoint {
             discardedServers.add(peer);
             if (leader != null) {
                 leader.onDiscardedServerHeartbeat(peer, heartbeat);
-                links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, true, null);
+                links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, null);
             }
             return;
         }
@@ -360,19 +375,15 @@ public final class CoordinatorNode implements Endpoint {
             possibleVoters.recordWitness(peer, heartbeat.getSavedCoordinatorsList());
         }
         liveness.onHeartbeat(peer, heartbeat);
-        if (peer > 0 && !Topologies.listCoordinators(topology).contains(peer)) {
-            links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, leader != null, findSettings(peer));
+        if (links.getCoordinators().contains(peer)) {
+            links.onCoordinatorHeartbeat(heartbeat);
+        } else if (peer > 0) {
+            links.acknowledgeHeartbeat(
+                    peer, heartbeat, isRelayed, leader == null ? null : leader.getServerSettings(peer));
         }
         if (leader != null && peer > 0) {
             leader.onHeartbeat(peer, heartbeat);
-        } else if (peer > 0 && machine != null && machine.getState() != null) {
-            relay.onHeartbeat(peer, heartbeat, machine.getState(), machine.getReplica());
         }
-    }
-
-    private @Nullable Settings findSettings(int server) {
-        ClusterState state = machine == null ? null : machine.getState();
-        return state == null ? null : ServerSettings.getSettings(state, server);
     }
 
     private void runTick() {
@@ -387,19 +398,21 @@ public final class CoordinatorNode implements Endpoint {
         } else if (state != null) {
             operationRates.onFollowerTick(state);
         }
+        links.onTick(inbox.hasBacklog());
         prober.onTick();
         router.dispatchAll();
     }
 
     /** Coordinators send heartbeats as servers do, so that each can name the others' waiting replicas. */
     private void exchangeHeartbeats() {
-        links.removeExpiredLinks();
+        links.checkLinks();
         requestTokenGrant();
         ClusterState state = machine == null ? null : machine.getState();
         unmatchedCoordinators.removeIf(
                 coordinator -> state == null || !state.discardedCoordinators.isUnmatched(coordinator));
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
                 .addAllSilentServers(liveness.listSilentServers())
+                .addAllUnlistedServers(links.listUnlistedServers())
                 .setLinkedServerCount(links.getLinkedServerCount())
                 .setTopologyVersion(topology.getVersion())
                 .addAllWaitingReplicas(raftHost.getWaitingReplicas())
@@ -412,10 +425,10 @@ public final class CoordinatorNode implements Endpoint {
         liveness.onHeartbeat(env.nodeId(), heartbeat);
         liveness.countSilence();
         Envelope message = Envelope.newBuilder().setServerHeartbeat(heartbeat).build();
-        Topologies.listCoordinators(topology).stream()
+        links.getCoordinators().stream()
                 .filter(node -> node != env.nodeId())
                 .forEach(node -> env.network().send(node, Lane.CONTROL, message));
-        handover.checkLinks(Topologies.listCoordinators(topology), isLeader() ? getTerm() : 0);
+        handover.checkLinks(links.getCoordinators(), isLeader() ? getTerm() : 0, inbox.hasBacklog());
     }
 
     /** It goes on after a recovery that needed no grant, so that no copy of the disk gets one. */
@@ -445,6 +458,7 @@ public final class CoordinatorNode implements Endpoint {
                 .forEach(node -> nodes.putIfAbsent(node.getId(), node));
         env.network().setNodes(List.copyOf(nodes.values()));
         liveness.setNodes(topology.getNodesList());
+        links.setTopology(topology);
     }
 
     private boolean areDecisionsWitnessed() {

@@ -62,14 +62,16 @@ public final class Topologies {
 
     /** Returns whether {@code placement} differs from the legacy placement of {@code current}, and is not older. */
     public static boolean isLostPlacement(LegacyPlacement placement, Topology current) {
-        if (placement.getVersion() == 0) {
-            return false;
-        }
-        LegacyPlacement last = getLegacyPlacement(current);
-        return placement.getVersion() >= last.getVersion() && placement.getHash() != last.getHash();
+        return isLostPlacement(placement, getLegacyPlacement(current));
     }
 
-    /** Includes coordinators that are leaving, because they may still lead. */
+    public static boolean isLostPlacement(LegacyPlacement placement, LegacyPlacement last) {
+        return placement.getVersion() > 0
+                && placement.getVersion() >= last.getVersion()
+                && placement.getHash() != last.getHash();
+    }
+
+    /** Includes coordinators that are leaving, because they may still lead. It scans all nodes, so no message handler may call it. */
     public static List<Integer> listCoordinators(Topology topology) {
         return topology.getNodesList().stream()
                 .filter(node -> node.getRole() == NodeRole.NODE_ROLE_COORDINATOR)

@@ -153,11 +153,6 @@ final class RaftGroup implements Replica {
     }
 
     @Override
-    public boolean matchesLeader() {
-        return leaderId != 0 && follower.hasReceived(getAppliedIndex());
-    }
-
-    @Override
     public long getTerm() {
         return state.term;
     }

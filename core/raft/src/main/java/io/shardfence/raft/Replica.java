@@ -18,11 +18,6 @@ public interface Replica {
     /** Returns the node that is believed to lead, or 0. It may be this node before {@link #isLeader} holds. */
     int getLeader();
 
-    /** Returns whether this replica follows a leader whose log holds everything that it has applied. */
-    default boolean matchesLeader() {
-        return false;
-    }
-
     long getTerm();
 
     /** Appends {@code command} in the present term. Returns false, with nothing appended, if it is refused. */

@@ -75,6 +75,8 @@ final class TopologyCache {
         refreshing = true;
         AdminRequest request = AdminRequest.newBuilder()
                 .setTopology(TopologyQuery.getDefaultInstance())
+                .setKnownTopologyVersion(topology.getVersion())
+                .setKnownTopologyLeadershipId(topology.getLeadershipId())
                 .build();
         admin.sendRequest(request, REFRESH_TIMEOUT_MS, reply -> {
             refreshing = false;

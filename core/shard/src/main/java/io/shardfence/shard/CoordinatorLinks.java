@@ -1,58 +1,58 @@
 package io.shardfence.shard;
 
-import io.shardfence.protocol.RelayFlood;
-import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.RelayForwarder;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
-import io.shardfence.protocol.wire.CopyReport;
-import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Relay;
 import io.shardfence.protocol.wire.ServerHeartbeat;
-import io.shardfence.protocol.wire.ShardReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** A server's network. While it has no direct link with the coordinator leader, it also relays what it sends there. */
+/**
+ * A server's network. It answers the coordinator leader's route discoveries, and uses the route that the leader then names for
+ * as long as their direct link fails. It never starts a relay itself, so a missing or overloaded leader causes no more messages.
+ */
 final class CoordinatorLinks implements Network {
     /** Three heartbeat intervals, which is longer than a failover of the coordinators. */
     private static final long MAX_ACKNOWLEDGEMENT_AGE_MS = 1_500;
 
     private final Environment env;
     private final ShardDirectory directory;
-    private final RelayFlood flood;
+    private final RelayForwarder forwarder;
     private final Map<Integer, Long> acknowledgementTimesMs = new TreeMap<>();
-    private final Map<Integer, ShardReport> relayedReports = new TreeMap<>();
+    /** By coordinator. A deposed leader may use a route for a while beside its successor. */
+    private final Map<Integer, Route> routes = new TreeMap<>();
     /** The cluster file's coordinators that were added after the topology. They may have replaced all others while this server was down. */
     private List<NodeInfo> newerCoordinators = List.of();
 
     private List<NodeInfo> clusterFileNodes;
     private long leaderAcknowledgementMs;
-    private int relayedHeartbeatCount;
+
+    private record Route(List<Integer> forwarders, long receivedMs) {}
 
     CoordinatorLinks(Environment env, ShardDirectory directory, LongSupplier historyId) {
         this.env = env;
         this.directory = directory;
         clusterFileNodes = directory.getTopology().getNodesList();
-        flood = new RelayFlood(env, directory::getCoordinators, historyId);
+        forwarder = new RelayForwarder(env, historyId);
         leaderAcknowledgementMs = env.scheduler().getNowMs();
     }
 
     @Override
     public void send(int peer, Lane lane, Envelope message) {
-        env.network().send(peer, lane, message);
-        if (message.hasShardReport() && isCutOff() && needsRelay(message.getShardReport())) {
-            relayedReports.put(message.getShardReport().getShard(), message.getShardReport());
-            relayMessage(message.getShardReport().getShard(), message);
-        } else if (message.hasHealthProbeReply() && isCutOff()) {
-            relayMessage(message.getHealthProbeReply().getHealth().getGroup(), message);
+        if (needsRoute(peer) && RelayForwarder.isRelayable(lane, message)) {
+            relayMessage(peer, message);
+        } else {
+            env.network().send(peer, lane, message);
         }
     }
 
@@ -72,21 +72,16 @@ final class CoordinatorLinks implements Network {
         setNodes(directory.getTopology().getNodesList());
     }
 
-    /** Successive relayed heartbeats go by way of the replicas of successive {@code hostedShards}. */
-    void sendHeartbeat(ServerHeartbeat.Builder heartbeat, List<Integer> hostedShards) {
+    /** A relayed heartbeat is also sent directly, so that both sides learn when the direct link works again. */
+    void sendHeartbeat(ServerHeartbeat.Builder heartbeat) {
+        routes.values().removeIf(route -> isExpired(route.receivedMs()));
         acknowledgementTimesMs.values().removeIf(this::isExpired);
         Envelope message = Envelope.newBuilder()
                 .setServerHeartbeat(heartbeat.addAllLinkedCoordinators(acknowledgementTimesMs.keySet()))
                 .build();
         directory.getCoordinators().forEach(node -> env.network().send(node, Lane.CONTROL, message));
         newerCoordinators.forEach(node -> env.network().send(node.getId(), Lane.CONTROL, message));
-        if (!isCutOff()) {
-            relayedReports.clear();
-        } else if (hostedShards.isEmpty()) {
-            flood.sendMessage(0, List.of(), message);
-        } else {
-            relayMessage(hostedShards.get(Math.floorMod(relayedHeartbeatCount++, hostedShards.size())), message);
-        }
+        routes.keySet().stream().filter(this::needsRoute).forEach(node -> relayMessage(node, message));
     }
 
     /** Takes only the heartbeats that arrived without a relay. */
@@ -101,7 +96,19 @@ final class CoordinatorLinks implements Network {
 
     /** Returns whether this server must handle the message in {@code relay}. */
     boolean onRelay(int peer, Relay relay) {
-        return flood.onRelay(peer, relay);
+        if (!forwarder.onRelay(peer, relay)) {
+            return false;
+        }
+        if (relay.hasDiscovery()) {
+            forwarder.sendDiscovery(
+                    forwarder.createRelay(relay.getSource()).addAllReturnRoute(relay.getRouteList()),
+                    relay.getDiscovery().getNodesList());
+            return false;
+        }
+        routes.put(
+                relay.getSource(),
+                new Route(relay.getReturnRouteList(), env.scheduler().getNowMs()));
+        return true;
     }
 
     boolean isCutOff() {
@@ -112,21 +119,15 @@ final class CoordinatorLinks implements Network {
         return env.scheduler().getNowMs() - acknowledgementMs > MAX_ACKNOWLEDGEMENT_AGE_MS;
     }
 
-    /** Without a coordinator leader every server relays, so mere progress waits for the next periodic report. */
-    private boolean needsRelay(ShardReport report) {
-        ShardReport previous = relayedReports.getOrDefault(report.getShard(), ShardReport.getDefaultInstance());
-        return !report.equals(previous)
-                && (report.hasChunkSizes()
-                        || report.getTerm() != previous.getTerm()
-                        || report.getSequence() != previous.getSequence()
-                        || !listCopyStates(report).equals(listCopyStates(previous)));
+    private boolean needsRoute(int coordinator) {
+        return routes.containsKey(coordinator) && !acknowledgementTimesMs.containsKey(coordinator);
     }
 
-    private static List<CopyState> listCopyStates(ShardReport report) {
-        return report.getCopiesList().stream().map(CopyReport::getState).toList();
-    }
-
-    private void relayMessage(int shard, Envelope message) {
-        flood.sendMessage(0, Topologies.listReplicas(directory.getTopology(), shard), message);
+    private void relayMessage(int coordinator, Envelope message) {
+        forwarder.sendToNextHop(forwarder
+                .createRelay(coordinator)
+                .addAllRoute(Objects.requireNonNull(routes.get(coordinator)).forwarders())
+                .setMessage(message)
+                .build());
     }
 }

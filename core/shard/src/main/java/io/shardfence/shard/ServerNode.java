@@ -392,7 +392,9 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onRelay(int peer, Relay relay) {
-        if (!coordinatorLinks.onRelay(peer, relay)) {
+        // A suspended server would drop the directives and reports of a route through it, so it must be on none.
+        boolean isForwarder = relay.getDestination() != server.env().nodeId();
+        if ((isForwarder && peerFilter.isSuspended()) || !coordinatorLinks.onRelay(peer, relay)) {
             return;
         }
         if (relay.getMessage().hasCoordinatorHeartbeat()) {
@@ -545,34 +547,31 @@ public final class ServerNode implements Endpoint {
                     .forEach(node -> server.send(
                             node, Lane.CONTROL, Envelope.newBuilder().setTokenRedemption(request)));
         }
-        coordinatorLinks.sendHeartbeat(
-                ServerHeartbeat.newBuilder()
-                        .setTopologyVersion(getTopology().getVersion())
-                        .setTopologyLeadershipId(getTopology().getLeadershipId())
-                        .setHistoryNumber(getTopology().getHistoryNumber())
-                        .setPlacementDecision(getTopology().getPlacementDecision())
-                        .setSuspended(peerFilter.isSuspended())
-                        .setJoinId(
-                                getTopology().getJoinIdsOrDefault(server.env().nodeId(), 0))
-                        .addAllSavedCoordinators(savedCoordinators)
-                        .setLegacyPlacement(Topologies.getLegacyPlacement(getTopology()))
-                        .setDisk(describeDisk())
-                        .setTransferLimit(transferControl.describeLimit())
-                        .addAllWaitingReplicas(raftHost.getWaitingReplicas())
-                        .addAllDamagedShards(raftHost.listDamagedGroups())
-                        .addAllRebuildingShards(raftHost.describeRebuilds().stream()
-                                .map(RebuildStatus::getGroup)
-                                .toList())
-                        .setStoreDamaged(raftHost.isStoreDamaged())
-                        .setStalled(isStalled())
-                        .addAllUnlinkedPeers(raftHost.checkIsolation())
-                        .setSlowResource(raftHost.getSlowResource())
-                        .addAllRowArchives(server.savedRows().listRowArchives().stream()
-                                .limit(MAX_REPORTED_ARCHIVE_COUNT)
-                                .toList())
-                        .setSavedFileCount(savedFiles.size())
-                        .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
-                        .addAllLedGroups(raftHost.describeLedGroups()),
-                raftHost.getGroups());
+        coordinatorLinks.sendHeartbeat(ServerHeartbeat.newBuilder()
+                .setTopologyVersion(getTopology().getVersion())
+                .setTopologyLeadershipId(getTopology().getLeadershipId())
+                .setHistoryNumber(getTopology().getHistoryNumber())
+                .setPlacementDecision(getTopology().getPlacementDecision())
+                .setSuspended(peerFilter.isSuspended())
+                .setJoinId(getTopology().getJoinIdsOrDefault(server.env().nodeId(), 0))
+                .addAllSavedCoordinators(savedCoordinators)
+                .setLegacyPlacement(server.directory().getLegacyPlacement())
+                .setDisk(describeDisk())
+                .setTransferLimit(transferControl.describeLimit())
+                .addAllWaitingReplicas(raftHost.getWaitingReplicas())
+                .addAllDamagedShards(raftHost.listDamagedGroups())
+                .addAllRebuildingShards(raftHost.describeRebuilds().stream()
+                        .map(RebuildStatus::getGroup)
+                        .toList())
+                .setStoreDamaged(raftHost.isStoreDamaged())
+                .setStalled(isStalled())
+                .addAllUnlinkedPeers(raftHost.checkIsolation())
+                .setSlowResource(raftHost.getSlowResource())
+                .addAllRowArchives(server.savedRows().listRowArchives().stream()
+                        .limit(MAX_REPORTED_ARCHIVE_COUNT)
+                        .toList())
+                .setSavedFileCount(savedFiles.size())
+                .setFirstSavedFile(savedFiles.isEmpty() ? "" : savedFiles.get(0))
+                .addAllLedGroups(raftHost.describeLedGroups()));
     }
 }

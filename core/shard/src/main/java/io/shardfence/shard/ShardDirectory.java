@@ -1,6 +1,7 @@
 package io.shardfence.shard;
 
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
 import java.util.Comparator;
@@ -14,10 +15,10 @@ final class ShardDirectory {
     private final Map<Integer, Long> lastCopyReplyTimesMs = new LinkedHashMap<>();
     private Topology topology;
     private List<Integer> coordinators;
+    private LegacyPlacement legacyPlacement;
 
     ShardDirectory(Topology topology) {
-        this.topology = topology;
-        this.coordinators = Topologies.listCoordinators(topology);
+        setTopology(topology);
     }
 
     Topology getTopology() {
@@ -27,6 +28,11 @@ final class ShardDirectory {
     void setTopology(Topology topology) {
         this.topology = topology;
         this.coordinators = Topologies.listCoordinators(topology);
+        this.legacyPlacement = Topologies.getLegacyPlacement(topology);
+    }
+
+    LegacyPlacement getLegacyPlacement() {
+        return legacyPlacement;
     }
 
     List<Integer> getCoordinators() {

@@ -54,7 +54,7 @@ class CoordinatorLinksTest {
         links.setNodes(directory.getTopology().getNodesList());
         afterStart.accept(links);
 
-        links.sendHeartbeat(ServerHeartbeat.newBuilder(), List.of());
+        links.sendHeartbeat(ServerHeartbeat.newBuilder());
         scheduler.runFor(100);
         return receivers;
     }

@@ -89,7 +89,9 @@ class CoordinatorOverloadTest {
         simulation.getScheduler().runFor(5_000);
         long normalCount = messageCount.getAndSet(0);
 
-        coordinators.subList(2, COORDINATOR_COUNT).forEach(node -> node.getProcess().crash());
+        coordinators
+                .subList(2, COORDINATOR_COUNT)
+                .forEach(node -> node.getProcess().crash());
         simulation.getScheduler().runFor(5_000);
 
         assertThat(cluster.findCoordinatorLeader()).isEmpty();
@@ -133,8 +135,9 @@ class CoordinatorOverloadTest {
     }
 
     private void requireStop(String id, boolean waitsForCleanup, long timeoutMs) {
-        CommandReply reply = simulation.awaitResult(callback ->
-                simulation.getOperator().sendCommand(Commands.createStop(id, id, waitsForCleanup), timeoutMs, callback));
+        CommandReply reply = simulation.awaitResult(callback -> simulation
+                .getOperator()
+                .sendCommand(Commands.createStop(id, id, waitsForCleanup), timeoutMs, callback));
         assertThat(reply.getOutcome().getStatus()).as("%s", reply).isEqualTo(OUTCOME_STATUS_OK);
     }
 

@@ -128,6 +128,8 @@ class SoleCoordinatorTest {
         FakeDisk oldServerDisk = nodes.getNode(3).getDisk().copy();
         ClusterSpec oldFile = nodes.getClusterFile();
         nodes.getNetwork().isolateNodes(List.of(4));
+        // Otherwise the leader would reach that server through the added coordinators.
+        List.of(5, 6).forEach(node -> nodes.getNetwork().blockLink(node, 4));
         List.of(5, 6).forEach(node -> addCoordinator(larger, node));
         nodes.allowRollback();
         nodes.getNode(1).replaceDisk(oldDisk);
@@ -163,6 +165,8 @@ class SoleCoordinatorTest {
     void secondVoterWaitsUntilTheServerKnowsIt() {
         simulation.startCluster();
         cluster.getNetwork().isolateNodes(List.of(2));
+        // Otherwise the leader would reach the server through the added coordinators.
+        ADDED_NODES.forEach(node -> cluster.getNetwork().blockLink(node, 2));
         addCoordinators();
         assertThat(countVoters()).isOne();
 

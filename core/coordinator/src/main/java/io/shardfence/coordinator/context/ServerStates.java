@@ -33,6 +33,12 @@ public record ServerStates(
         return node.hasMaintenanceEndTimeUs() && node.getMaintenanceEndTimeUs() > context.getNowUs();
     }
 
+    /** Returns whether {@code node} is among the {@link #lost} servers of the present topology, without classifying the others. */
+    public static boolean isLost(LeaderContext context, int node) {
+        NodeInfo info = context.state().membership.findNode(node);
+        return info != null && info.getRole() == NodeRole.NODE_ROLE_SERVER && isLost(context, info);
+    }
+
     private static boolean isLost(LeaderContext context, NodeInfo server) {
         if (context.liveness().getRecentHeartbeat(server.getId()).getStoreDamaged()) {
             return true;

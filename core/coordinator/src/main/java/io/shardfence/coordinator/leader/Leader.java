@@ -12,6 +12,7 @@ import io.shardfence.coordinator.context.QueryTask;
 import io.shardfence.coordinator.job.CapacityCheck;
 import io.shardfence.coordinator.job.JobDrivers;
 import io.shardfence.coordinator.monitor.HealthProber;
+import io.shardfence.coordinator.monitor.ServerSettings;
 import io.shardfence.coordinator.move.CopyRateRecorder;
 import io.shardfence.coordinator.move.Cutover;
 import io.shardfence.coordinator.move.DirectiveSender;
@@ -45,8 +46,11 @@ import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.ServerHeartbeat;
+import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.TokenRedemption;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +80,7 @@ public final class Leader implements StateListener {
     private final CopyRateRecorder rateRecorder;
     private final TopologyDriver topologyDriver;
     private final TopologyPublisher topologyPublisher;
+    private final ServerSettings serverSettings;
     private final FormationPermits formationPermits;
     private final CommandHandler commands;
     private final StopGrace stopGrace;
@@ -86,6 +91,9 @@ public final class Leader implements StateListener {
     private final long startTimeMs;
     private long lastDecisionTimeUs;
     private boolean wasWitnessed;
+    /** Servers repeat a request with each heartbeat, which must not lengthen a log that is already slow to commit. */
+    private final Set<TokenRedemption> proposedRedemptions = new LinkedHashSet<>();
+
     private boolean balancerDue;
     private boolean closed;
 
@@ -124,6 +132,7 @@ public final class Leader implements StateListener {
         topologyDriver = new TopologyDriver(context, proposer, replicaRepair, operationRates);
         splitter = new ChunkSplitter(context, proposer, operationRates);
         topologyPublisher = new TopologyPublisher(context);
+        serverSettings = new ServerSettings(context.state());
         formationPermits = new FormationPermits(context);
 
         holdExpiry = new HoldExpiry(context, proposer);
@@ -178,6 +187,7 @@ public final class Leader implements StateListener {
         closed = true;
         context.state().setListener(StateListener.NONE);
         proposer.close();
+        topologyPublisher.close();
         directives.close();
         commands.close();
     }
@@ -284,6 +294,10 @@ public final class Leader implements StateListener {
         formationPermits.onHeartbeat(node, heartbeat);
     }
 
+    public Settings getServerSettings(int server) {
+        return serverSettings.getSettings(server);
+    }
+
     /** {@code heartbeat} may be this node's own. */
     public void discardCoordinators(ServerHeartbeat heartbeat) {
         if (heartbeat.getUnmatchedCoordinatorsCount() > 0) {
@@ -297,12 +311,13 @@ public final class Leader implements StateListener {
 
     /** A group that is too small refuses every token, because with its old disk it would grant a used one again. */
     public void redeemToken(int node, TokenRedemption request) {
-        if (CoordinatorTokens.canGrantTokens(context.replica().getVoters().size())) {
-            proposer.submitAction(
-                    CoordinatorAction.newBuilder().setRedeemToken(request),
-                    result -> sendTokenReply(node, request, result.accepted()));
-        } else {
+        if (!CoordinatorTokens.canGrantTokens(context.replica().getVoters().size())) {
             sendTokenReply(node, request, false);
+        } else if (proposedRedemptions.add(request)) {
+            proposer.submitAction(CoordinatorAction.newBuilder().setRedeemToken(request), result -> {
+                proposedRedemptions.remove(request);
+                sendTokenReply(node, request, result.accepted());
+            });
         }
     }
 

@@ -4,7 +4,6 @@ import io.shardfence.coordinator.context.LeaderContext;
 import io.shardfence.coordinator.context.Proposer;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.protocol.Groups;
-import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
@@ -12,6 +11,7 @@ import io.shardfence.protocol.wire.CoordinatorIdentity;
 import io.shardfence.protocol.wire.Decision;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.MarkRollback;
+import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardReport;
@@ -70,11 +70,12 @@ final class RollbackDetector {
         }
         Topology topology = context.state().getTopology();
         Decision decision = heartbeat.getPlacementDecision();
-        boolean isServer = !Topologies.listCoordinators(topology).contains(node);
+        NodeInfo info = context.state().membership.findNode(node);
+        boolean isServer = info == null || info.getRole() != NodeRole.NODE_ROLE_COORDINATOR;
         boolean isOfParentHistory = heartbeat.getHistoryNumber() < topology.getHistoryNumber();
         if (isServer && !isOfParentHistory && context.state().lacksPlacementDecision(decision)) {
             markRollback(MarkRollback.newBuilder().setServer(node).setDecision(decision));
-        } else if (!isOfParentHistory && Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), topology)) {
+        } else if (!isOfParentHistory && context.state().membership.isLostPlacement(heartbeat.getLegacyPlacement())) {
             markRollback(MarkRollback.newBuilder().setServer(node));
         } else if (heartbeat.getTopologyVersion() > topology.getVersion()
                 || (isServer

@@ -37,14 +37,17 @@ public final class LinkHandover {
         this.raftHost = raftHost;
     }
 
-    /** Runs once per heartbeat interval. {@code ledTerm} is 0 unless this coordinator leads. */
-    public void checkLinks(List<Integer> coordinators, long ledTerm) {
+    /**
+     * Runs once per heartbeat interval. {@code ledTerm} is 0 unless this coordinator leads. With {@code hasBacklog}, its links may
+     * have lapsed only because it acknowledges late. A successor would have the same load, and that of a new term too.
+     */
+    public void checkLinks(List<Integer> coordinators, long ledTerm, boolean hasBacklog) {
         int ownCount = getLinkCount(env.nodeId());
         List<Integer> successors = coordinators.stream()
                 .filter(node -> getLinkCount(node) - ownCount > getLinkCount(node) / MARGIN_DIVISOR)
                 .sorted(Comparator.comparingInt(node -> -getLinkCount(node)))
                 .toList();
-        outnumberedCheckCount = successors.isEmpty() ? 0 : outnumberedCheckCount + 1;
+        outnumberedCheckCount = successors.isEmpty() || hasBacklog ? 0 : outnumberedCheckCount + 1;
         long nowMs = env.scheduler().getNowMs();
         if (ledTerm == 0
                 || outnumberedCheckCount < REQUIRED_CHECK_COUNT

@@ -4,6 +4,7 @@ import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.ChunkSize;
 import io.shardfence.protocol.wire.ChunkSizes;
 import io.shardfence.protocol.wire.ShardReport;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +15,9 @@ public final class ShardReports {
 
     private final Scheduler scheduler;
     private final List<Entry> entries = new ArrayList<>();
+    /** By node. A disconnection invalidates the node's leaderships by raising its count, without a scan of all shards. */
+    private final Int2IntLinkedOpenHashMap disconnectCounts = new Int2IntLinkedOpenHashMap();
+
     private int chunkCount;
 
     private static final class Entry {
@@ -24,6 +28,7 @@ public final class ShardReports {
         long pausedVersion;
         List<Integer> convergedVoters = List.of();
         int leaderNode;
+        int leaderDisconnectCount;
         long receivedMs;
     }
 
@@ -40,6 +45,7 @@ public final class ShardReports {
         }
         entry.report = report;
         entry.leaderNode = node;
+        entry.leaderDisconnectCount = disconnectCounts.get(node);
         entry.receivedMs = scheduler.getNowMs();
         if (report.hasChunkSizes()) {
             entry.sizes = omitForeignIndexes(report.getChunkSizes());
@@ -60,11 +66,7 @@ public final class ShardReports {
     }
 
     public void onDisconnect(int node) {
-        for (Entry entry : entries) {
-            if (entry.leaderNode == node) {
-                entry.leaderNode = 0;
-            }
-        }
+        disconnectCounts.addTo(node, 1);
     }
 
     /** Returns the latest report however old, or an empty one. */
@@ -75,7 +77,9 @@ public final class ShardReports {
     /** Returns the node that recently reported as the shard's leader, or 0. */
     public int getLeaderNode(int shard) {
         Entry entry = getEntry(shard);
-        return scheduler.getNowMs() - entry.receivedMs <= MAX_REPORT_AGE_MS ? entry.leaderNode : 0;
+        boolean isCurrent = scheduler.getNowMs() - entry.receivedMs <= MAX_REPORT_AGE_MS
+                && entry.leaderDisconnectCount == disconnectCounts.get(entry.leaderNode);
+        return isCurrent ? entry.leaderNode : 0;
     }
 
     public long getReportAgeMs(int shard) {

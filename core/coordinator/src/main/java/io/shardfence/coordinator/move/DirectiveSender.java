@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,9 @@ public final class DirectiveSender {
 
     /** A new term or an aborted job changes hundreds of lists, and a stop must not wait for all of them. */
     private static final int MAX_LISTS_PER_TURN = 32;
+
+    /** A slow leader sees every list unacknowledged, and must not answer that with a message to every replica of the cluster. */
+    private static final int MAX_RESENDS_PER_TICK = 32;
 
     private final LeaderContext context;
     private final DeferredTask flushTask;
@@ -137,6 +141,7 @@ public final class DirectiveSender {
     public void onTick() {
         lazyShards.forEach(this::markChanged);
         long firstDelayMs = Math.max(MIN_RESEND_DELAY_MS, (long) (2 * roundTripMs));
+        List<Integer> dueShards = new ArrayList<>();
         unacknowledgedShards.forEach(shard -> {
             Channel channel = getChannel(shard);
             if (context.getNowMs() - channel.progressMs >= MAX_ACKNOWLEDGEMENT_DELAY_MS) {
@@ -144,10 +149,18 @@ public final class DirectiveSender {
             }
             long delayMs = Math.min(MAX_RESEND_DELAY_MS, firstDelayMs << Math.min(channel.resendCount, 3));
             if (context.getNowMs() - channel.sentMs >= delayMs) {
-                context.hitProbe(CoordinatorProbe.DIRECTIVE_RESENT);
-                channel.resendCount++;
-                sendList(shard, channel);
+                dueShards.add(shard);
             }
+        });
+        if (dueShards.size() > MAX_RESENDS_PER_TICK) {
+            // The oldest go first. Shards with copies get a head start, because a stop's drain waits for them.
+            dueShards.sort(Comparator.comparingLong(shard ->
+                    getChannel(shard).sentMs + (getChannel(shard).copies.isEmpty() ? MAX_RESEND_DELAY_MS : 0)));
+        }
+        dueShards.stream().limit(MAX_RESENDS_PER_TICK).forEach(shard -> {
+            context.hitProbe(CoordinatorProbe.DIRECTIVE_RESENT);
+            getChannel(shard).resendCount++;
+            sendList(shard, getChannel(shard));
         });
     }
 

@@ -42,7 +42,7 @@ public final class FormationPermits {
         Topology topology = context.state().getTopology();
         int founderCount = topology.getShards(waiting.getGroup()).getReplicasCount();
         return founderCount - waiting.getMissingNodesCount() >= Groups.getQuorumSize(founderCount)
-                && ServerStates.classifyServers(context, topology).lost().containsAll(waiting.getMissingNodesList());
+                && waiting.getMissingNodesList().stream().allMatch(node -> ServerStates.isLost(context, node));
     }
 
     private boolean isForming(int group) {

@@ -6,6 +6,7 @@ import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.RoutePage;
+import io.shardfence.protocol.wire.Topology;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries that any replica may serve from its applied state, however stale. */
@@ -18,7 +19,7 @@ final class ReplicaQueries {
             return reply.setError(Outcomes.createRetryable("this coordinator has no state yet"));
         }
         if (request.hasTopology()) {
-            return reply.setTopology(state.getTopology());
+            return isKnown(request, state.getTopology()) ? reply : reply.setTopology(state.getTopology());
         }
         ChunkRange chunks = request.getRoutePage().getChunks();
         int chunkCount = state.map.getSpace().chunkCount();
@@ -38,5 +39,12 @@ final class ReplicaQueries {
                 chunks.getEnd(),
                 (start, end, owner) -> page.addRunLengths(end - start).addOwners(owner));
         return reply.setRoutePage(page);
+    }
+
+    /** Every router asks while a shard has no leader. A version alone repeats after a rollback, and old topologies have no id. */
+    private static boolean isKnown(AdminRequest request, Topology topology) {
+        return topology.getLeadershipId() != 0
+                && topology.getLeadershipId() == request.getKnownTopologyLeadershipId()
+                && topology.getVersion() == request.getKnownTopologyVersion();
     }
 }

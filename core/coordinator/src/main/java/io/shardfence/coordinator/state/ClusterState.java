@@ -333,7 +333,7 @@ public final class ClusterState implements CoordinatorView {
 
     public boolean lacksPlacement(ServerHeartbeat heartbeat) {
         return lacksPlacementDecision(heartbeat.getPlacementDecision())
-                || Topologies.isLostPlacement(heartbeat.getLegacyPlacement(), getTopology());
+                || membership.isLostPlacement(heartbeat.getLegacyPlacement());
     }
 
     public boolean lacksPlacementDecision(Decision decision) {

@@ -8,6 +8,7 @@ import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
 import io.shardfence.protocol.wire.Decision;
+import io.shardfence.protocol.wire.LegacyPlacement;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Outcome;
@@ -29,6 +30,8 @@ public final class Membership {
     private final Int2ObjectLinkedOpenHashMap<NodeInfo> nodesById = new Int2ObjectLinkedOpenHashMap<>();
     private Topology topology;
     private List<Integer> activeShards = List.of();
+    private LegacyPlacement legacyPlacement = LegacyPlacement.getDefaultInstance();
+    private long legacyPlacementVersion;
     private int lastNodeId;
     private long membershipVersion;
 
@@ -55,6 +58,15 @@ public final class Membership {
     /** Returns whether {@code id} is or was that of a node. Ids ascend, and are never reused. */
     public boolean wasAssigned(int id) {
         return id <= lastNodeId;
+    }
+
+    /** Every heartbeat asks, and a topology of data directory 5 or earlier must be hashed for it, so the result is cached. */
+    public boolean isLostPlacement(LegacyPlacement placement) {
+        if (legacyPlacementVersion != topology.getVersion()) {
+            legacyPlacementVersion = topology.getVersion();
+            legacyPlacement = Topologies.getLegacyPlacement(topology);
+        }
+        return Topologies.isLostPlacement(placement, legacyPlacement);
     }
 
     public ShardStatus getStatus(int shard) {
