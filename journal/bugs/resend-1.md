@@ -1,4 +1,4 @@
-# resend-1: a write that a Redis client resends is a second write (open)
+# resend-1: a write that a Redis client resends is a second write
 
 **Found by** a model testing stock clients on 0.2.0. The manual has listed it as a limit since then.
 
@@ -8,6 +8,6 @@ A resent `DEL` answers 0, and a resent `SET` can overwrite what another client w
 **Why no fix exists.** RESP has no request id and no session that outlives a connection. Take two histories: in one the client resends its command, and in the other it dies, and a second client on its machine sends
 the same command. The routers read the same bytes. The first needs `OK`, and the second a null reply. This is by reasoning; nothing was built.
 
-**Workaround.** Turn off the client's retries of writes, or use the Java client, whose retries apply once.
+**Remedy.** That is a limit of plain writes. A resent `SET NX GET` returns its own value, and a resent [transaction](../decisions/watch.md) is refused. The Java client's retries apply once.
 
-**Expected to fail.** `ResentWriteTest`.
+**Test.** `ResentWriteTest`.

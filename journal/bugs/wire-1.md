@@ -1,6 +1,6 @@
 # wire-1: a delayed RESP write undoes a later one, although its close arrives with it
 
-**Open. Found by** a model testing the wire protocols. A client sent a `SET` or `DEL` while its link dropped packets, timed out, closed, and wrote the key through another router.
+**A limit of plain writes. Found by** a model testing the wire protocols. A client sent a `SET` or `DEL` while its link dropped packets, timed out, closed, and wrote the key through another router.
 When the link healed, 20 of 20 acknowledged writes were undone. Version 0.5.0 does the same. The manual wrongly said that this case was covered.
 
 **Why no router can fix it.** Take two histories. In one, client A sends `SET k 1` and closes, both are delayed, and A's `SET k 2` is acknowledged elsewhere. In the other,
@@ -33,4 +33,9 @@ The router can only refuse every overtaken write that has waited, which fails wa
 The router receives the same packets from a client that has timed out after T as from one that still waits. It can only refuse each write that is older than some bound, which protects the clients whose T is above that bound, and
 fails the waiting ones. [stock-2](stock-2.md) sets the bound for default settings. Of the tested clients only Lettuce needs it: node-redis 6.4 did not time out a command that it had sent, in 9 s without a reply.
 
-**Test.** The expected failure `verification/regressions/cases/wire_1.py`.
+## The remedies
+
+The router now [ends a connection after an outage of 3 s](../decisions/resp-keepalive.md), which covers most outages that exceed a stock client's timeout. The argument above assumes a plain write, and
+[`WATCH` and `SET NX GET`](../decisions/watch.md) are safe under any delay.
+
+**Tests.** `link_outage.py` and `delayed_transaction.py` in `verification/regressions/guarantees`. In the second, a plain `SET` of the same delayed pipeline still runs.

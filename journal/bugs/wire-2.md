@@ -46,4 +46,5 @@ sends over 1.6 MB/s without waiting for replies can be disconnected after a paus
 
 **A half-close** behind input that the router has no memory to read stays hidden, because its socket accepts the probe. Only refusing the proof by output would cover it, and that fails every contended bulk loader under memory pressure.
 
-**Expected to fail.** `CloseDetectorTest.backlogIsNotConfirmedWhileItsRemainderAndItsCloseAreDelayed` and `CloseDetectorTest.backlogIsNotConfirmedWhileAHalfCloseWaitsBehindIt`.
+**A limit of plain writes.** That half-close, and a backlog that the network delays, are cases of [wire-1](wire-1.md). [`WATCH`](../decisions/watch.md) covers both:
+`CloseDetectorTest.transactionDoesNotUndoALaterWriteAlthoughItsCloseStaysHidden`.

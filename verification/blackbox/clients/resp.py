@@ -49,7 +49,7 @@ class RespConnection:
         if marker == b":":
             return int(text)
         if marker == b"*":
-            return [self.read_reply() for _ in range(int(text))]
+            return None if text == "-1" else [self.read_reply() for _ in range(int(text))]
         if marker != b"$":
             raise ValueError(f"{self.node.name} sent the malformed reply {line!r}")
         if text == "-1":

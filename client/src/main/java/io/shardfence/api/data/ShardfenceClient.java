@@ -7,6 +7,7 @@ import io.shardfence.api.data.RequestTracker.Failure;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -24,6 +25,8 @@ import io.shardfence.protocol.wire.TakeCut;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
+import io.shardfence.routing.KeyTransaction;
+import io.shardfence.routing.KeyTransaction.Step;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
 import io.shardfence.transport.EventLoopRuntime;
@@ -38,6 +41,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes rows, sending each operation straight to the leader of its shard. Share one instance between all
@@ -110,8 +114,7 @@ public final class ShardfenceClient implements AutoCloseable {
 
     public CompletableFuture<Optional<byte[]>> get(byte[] key) {
         return execute(OperationKind.OPERATION_KIND_GET, ByteString.copyFrom(key), ByteString.EMPTY)
-                .thenApply(result ->
-                        requireDefinite(result) ? Optional.of(result.value().toByteArray()) : Optional.empty());
+                .thenApply(ShardfenceClient::decodeValue);
     }
 
     public CompletableFuture<Boolean> exists(byte[] key) {
@@ -141,6 +144,44 @@ public final class ShardfenceClient implements AutoCloseable {
     /** Completes with whether the row existed. */
     public CompletableFuture<Boolean> delete(byte[] key) {
         return writeForMatch(OperationKind.OPERATION_KIND_DELETE, key, ByteString.EMPTY);
+    }
+
+    /** As {@link #set}, and completes with the value that it replaced. After a failover that value can be lost, which is UNKNOWN. */
+    public CompletableFuture<Optional<byte[]>> getAndSet(byte[] key, byte[] value) {
+        return writeForValue(OperationKind.OPERATION_KIND_SET, key, value);
+    }
+
+    /** Completes with the existing value, or with nothing if the row was written. A repeated call gets back its own value. */
+    public CompletableFuture<Optional<byte[]>> getAndSetIfAbsent(byte[] key, byte[] value) {
+        return writeForValue(OperationKind.OPERATION_KIND_SET_IF_ABSENT, key, value);
+    }
+
+    /** As {@link #getAndSet}, but writes nothing if the row does not exist. */
+    public CompletableFuture<Optional<byte[]>> getAndSetIfPresent(byte[] key, byte[] value) {
+        return writeForValue(OperationKind.OPERATION_KIND_SET_IF_PRESENT, key, value);
+    }
+
+    /** Begins a compare-and-set. Read the row after this future has completed, and then write it with the watch. */
+    public CompletableFuture<Watch> watch(byte[] key) {
+        ByteString watchedKey = ByteString.copyFrom(key);
+        return execute(OperationKind.OPERATION_KIND_WATCH, watchedKey, ByteString.EMPTY)
+                .thenApply(result -> {
+                    requireDefinite(result);
+                    return new Watch(watchedKey, result.value());
+                });
+    }
+
+    /**
+     * Writes the row unless it may have been written since {@code watch}, and completes with whether it did. A failover or a move
+     * also gives false. At most one write succeeds with each watch.
+     */
+    public CompletableFuture<Boolean> setIfUnchanged(Watch watch, byte[] value) {
+        return writeIfUnchanged(watch, new Step(OperationKind.OPERATION_KIND_SET, ByteString.copyFrom(value)));
+    }
+
+    /** As {@link #setIfUnchanged}. It completes with true also if there was no row to delete. */
+    public CompletableFuture<Boolean> deleteIfUnchanged(Watch watch) {
+        return writeIfUnchanged(watch, new Step(OperationKind.OPERATION_KIND_DELETE, ByteString.EMPTY));
     }
 
     /** Reads a page of keys. A scan from {@link KeyPage#FIRST} returns each key that exists throughout exactly once. */
@@ -294,6 +335,39 @@ public final class ShardfenceClient implements AutoCloseable {
     private CompletableFuture<Boolean> writeForMatch(OperationKind kind, byte[] key, ByteString value) {
         return writeInOrder(
                 kind, ByteString.copyFrom(key), value, pending -> pending.thenApply(ShardfenceClient::requireDefinite));
+    }
+
+    private CompletableFuture<Optional<byte[]>> writeForValue(OperationKind kind, byte[] key, byte[] value) {
+        Step step = new Step(kind, ByteString.copyFrom(value), true);
+        return runTransaction(ByteString.copyFrom(key), step, null, ShardfenceClient::decodeValue);
+    }
+
+    private CompletableFuture<Boolean> writeIfUnchanged(Watch watch, Step step) {
+        return runTransaction(watch.key, step, watch.time, result -> {
+            if (result.equals(KeyTransaction.WATCH_FAILED)) {
+                return false;
+            }
+            requireDefinite(result);
+            return true;
+        });
+    }
+
+    private <T> CompletableFuture<T> runTransaction(
+            ByteString key, Step step, @Nullable ByteString watchTime, Function<DataResult, T> decoder) {
+        if (step.value().size() > Limits.MAX_VALUE_BYTES) {
+            return CompletableFuture.failedFuture(new ShardfenceException(
+                    Status.INVALID,
+                    "value of " + step.value().size() + " bytes exceeds the limit of " + Limits.MAX_VALUE_BYTES));
+        }
+        return writeInOrder(
+                OperationKind.OPERATION_KIND_TRANSACTION,
+                key,
+                new KeyTransaction(key, List.of(step), watchTime).encodeValue(),
+                pending -> pending.thenApply(decoder));
+    }
+
+    private static Optional<byte[]> decodeValue(DataResult result) {
+        return requireDefinite(result) ? Optional.of(result.value().toByteArray()) : Optional.empty();
     }
 
     private <T> CompletableFuture<T> writeInOrder(

@@ -4,6 +4,9 @@ package io.shardfence.protocol;
 public final class Limits {
     public static final int MAX_KEY_BYTES = 1 << 10;
     public static final int MAX_VALUE_BYTES = 1 << 20;
+    /** A router reduces the steps of a transaction to at most two writes. */
+    public static final int MAX_TRANSACTION_BYTES = 2 * (MAX_KEY_BYTES + MAX_VALUE_BYTES) + 128;
+
     public static final int ROW_MARKER_BYTES = 12;
     public static final int MAX_MESSAGE_BYTES = 64 << 20;
     public static final int MAX_BATCH_OPERATIONS = 1_024;

@@ -20,6 +20,8 @@ public final class RecentWrites {
         long maxSequence;
         long runTime;
         long earlierTime;
+        /** When the latest write of any writer entered the log. The other times are those of arrivals. */
+        long passTime;
 
         void addWrite(long newWriter, long sequence, long time) {
             if (newWriter != writer) {
@@ -45,13 +47,25 @@ public final class RecentWrites {
                 writes == null ? 0 : writes.getConflictTime(writer, sequence));
     }
 
+    /** Returns an upper bound on the {@code passTime} of every write of the key. */
+    public long getLastPassTime(long keyHash) {
+        Writes writes = keys.get(keyHash);
+        return writes == null ? evicted.passTime : writes.passTime;
+    }
+
     public void addWrite(long keyHash, long writer, long sequence, long time) {
+        addWrite(keyHash, writer, sequence, time, time);
+    }
+
+    /** {@code passTime} must not decrease from one call to the next. */
+    public void addWrite(long keyHash, long writer, long sequence, long time, long passTime) {
         Writes writes = keys.getAndMoveToLast(keyHash);
         if (writes == null) {
             writes = keys.size() < MAX_KEY_COUNT ? new Writes() : evictOldestKey();
             keys.put(keyHash, writes);
         }
         writes.addWrite(writer, sequence, time);
+        writes.passTime = passTime;
     }
 
     /** Returns the emptied entry, so that a full table allocates nothing. */
@@ -59,6 +73,7 @@ public final class RecentWrites {
         Writes oldest = keys.removeFirst();
         evicted.addWrite(oldest.writer, oldest.maxSequence, oldest.runTime);
         evicted.earlierTime = Math.max(evicted.earlierTime, oldest.earlierTime);
+        evicted.passTime = oldest.passTime;
         oldest.maxSequence = 0;
         oldest.runTime = 0;
         oldest.earlierTime = 0;

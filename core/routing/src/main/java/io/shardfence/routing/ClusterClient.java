@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.DataRelays;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
@@ -170,14 +171,24 @@ public final class ClusterClient implements Endpoint {
                 .toList();
     }
 
-    /** As a GET, but the result is {@link DataResult#NO_REPLY_SPACE} unless the value fits {@code maxValueBytes}. */
-    public Cancellable readValue(ByteString key, int maxValueBytes, long timeoutMs, Consumer<DataResult> callback) {
+    /**
+     * As {@link #execute}, for a GET or a transaction that returns a value. The result is {@link DataResult#NO_REPLY_SPACE}, and
+     * nothing is written, unless the value fits {@code maxValueBytes}. 0 means no limit.
+     */
+    public Cancellable executeWithReplyLimit(
+            Caller caller,
+            OperationKind kind,
+            ByteString key,
+            ByteString value,
+            int maxValueBytes,
+            long timeoutMs,
+            Consumer<DataResult> callback) {
         int limitBytes = maxValueBytes < Limits.MAX_VALUE_BYTES ? maxValueBytes : 0;
         return operations.execute(
-                defaultCaller,
-                OperationKind.OPERATION_KIND_GET,
+                Transactions.isRead(kind) ? defaultCaller : caller,
+                kind,
                 key,
-                ByteString.EMPTY,
+                value,
                 limitBytes,
                 timeoutMs,
                 PendingOperation.NEVER_CANCELLED,

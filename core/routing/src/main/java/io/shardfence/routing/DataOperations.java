@@ -5,6 +5,7 @@ import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.DataReply;
@@ -102,7 +103,7 @@ final class DataOperations {
             long timeoutMs,
             BooleanSupplier isCancelled,
             Consumer<DataResult> callback) {
-        DataResult refusal = checkAdmission(key, value);
+        DataResult refusal = checkAdmission(kind, key, value);
         if (refusal != null) {
             env.scheduler().defer(() -> callback.accept(refusal));
             return () -> {};
@@ -254,12 +255,12 @@ final class DataOperations {
         }
     }
 
-    private @Nullable DataResult checkAdmission(ByteString key, ByteString value) {
+    private @Nullable DataResult checkAdmission(OperationKind kind, ByteString key, ByteString value) {
         if (key.size() > Limits.MAX_KEY_BYTES) {
             return DataResult.createFailure(
                     Status.INVALID, "key of " + key.size() + " bytes exceeds the limit of " + Limits.MAX_KEY_BYTES);
         }
-        if (value.size() > Limits.MAX_VALUE_BYTES) {
+        if (value.size() > Transactions.getMaxValueBytes(kind)) {
             return DataResult.createFailure(
                     Status.INVALID,
                     "value of " + value.size() + " bytes exceeds the limit of " + Limits.MAX_VALUE_BYTES);
@@ -385,15 +386,16 @@ final class DataOperations {
             if (current) {
                 abandonAttempt(operation, "sent a row that does not match its checksum", nowMs);
             }
-        } else if (code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_NO_MATCH) {
+        } else if (code == ResultCode.RESULT_CODE_OK
+                || code == ResultCode.RESULT_CODE_NO_MATCH
+                || code == ResultCode.RESULT_CODE_WATCH_FAILED) {
             // Late replies are sampled too, or a timeout below the real latency could never grow.
             health.recordLatency(peer, nowMs - (result.getAttempt() == 1 ? operation.firstSentMs : operation.sentMs));
             if (!current) {
                 env.tracer().hitProbe(ClientProbe.RESULT_OF_EARLIER_ATTEMPT_ACCEPTED);
             }
-            Status status = code == ResultCode.RESULT_CODE_OK ? Status.OK : Status.NO_MATCH;
             SetChains.onApplied(operation);
-            finishOperation(operation, new DataResult(status, result.getValue(), ""));
+            finishOperation(operation, operation.createResult(result));
         } else if (current) {
             operation.node = LeaderCache.NO_NODE;
             onRefusal(peer, operation, result, nowMs);

@@ -4,8 +4,12 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.wire.PreviousRow;
 import io.shardfence.protocol.wire.Result;
+import io.shardfence.protocol.wire.ResultCode;
+import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,7 @@ final class PendingOperation {
     final long deadlineMs;
     final Consumer<DataResult> callback;
 
-    /** For a GET; 0 means no limit. */
+    /** For a GET or a transaction; 0 means no limit. */
     int maxValueBytes;
 
     boolean cancelled;
@@ -124,7 +128,25 @@ final class PendingOperation {
     }
 
     boolean isWrite() {
-        return kind != OperationKind.OPERATION_KIND_GET && kind != OperationKind.OPERATION_KIND_EXISTS;
+        return !Transactions.isRead(kind);
+    }
+
+    /** Converts a shard's definite result. That of a transaction is as of a GET just before it, or a constant of {@link KeyTransaction}. */
+    DataResult createResult(Result result) {
+        boolean isMatch = result.getCode() == ResultCode.RESULT_CODE_OK;
+        ByteString resultValue = result.getValue();
+        if (result.getCode() == ResultCode.RESULT_CODE_WATCH_FAILED) {
+            return KeyTransaction.WATCH_FAILED;
+        } else if (result.getPreviousRow() == PreviousRow.PREVIOUS_ROW_VALUE_LOST) {
+            return KeyTransaction.VALUE_LOST;
+        } else if (kind == OperationKind.OPERATION_KIND_TRANSACTION) {
+            isMatch = result.getPreviousRow() == PreviousRow.PREVIOUS_ROW_PRESENT;
+        } else if (kind == OperationKind.OPERATION_KIND_WATCH) {
+            resultValue = ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES)
+                    .putLong(result.getWatchTime())
+                    .array());
+        }
+        return new DataResult(isMatch ? DataResult.Status.OK : DataResult.Status.NO_MATCH, resultValue, "");
     }
 
     boolean mayBeApplied() {

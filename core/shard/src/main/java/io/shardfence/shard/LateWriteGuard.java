@@ -7,6 +7,7 @@ import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.protocol.wire.WriteId;
 import io.shardfence.shard.state.ShardProbe;
 import java.util.ArrayDeque;
@@ -14,7 +15,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a write that its caller has abandoned from entering a log after that caller's next write of the key.
@@ -44,12 +46,19 @@ final class LateWriteGuard {
         final long keyHash;
         final long arrivalTime;
         final long ownershipTime;
-        final Consumer<PendingOperation> onPass;
+        final ObjLongConsumer<PendingOperation> onPass;
         long confirmedTime;
+        /** Null unless the write is a transaction with a watch. */
+        @Nullable
+        Transaction watched;
         /** The ticks for which a confirmed attempt has waited behind this one. */
         int blockingTickCount;
 
-        Attempt(PendingOperation pending, long arrivalTime, long ownershipTime, Consumer<PendingOperation> onPass) {
+        Attempt(
+                PendingOperation pending,
+                long arrivalTime,
+                long ownershipTime,
+                ObjLongConsumer<PendingOperation> onPass) {
             this.pending = pending;
             this.keyHash = Positions.hashWholeKey(pending.operation().getKey());
             this.arrivalTime = arrivalTime;
@@ -68,10 +77,10 @@ final class LateWriteGuard {
     }
 
     /**
-     * Passes the write to {@code onPass}, now or later, or refuses it. The writes that earlier leaders or owners passed arrived
+     * Passes the write to {@code onPass}, now or later and with the logical time of that call, or refuses it. The writes that earlier leaders or owners passed arrived
      * before the logical time {@code ownershipTime}.
      */
-    void admitWrite(PendingOperation pending, long ownershipTime, Consumer<PendingOperation> onPass) {
+    void admitWrite(PendingOperation pending, long ownershipTime, ObjLongConsumer<PendingOperation> onPass) {
         Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
         setConfirmedTime(attempt, pending.confirmedTime());
         ByteString key = pending.operation().getKey();
@@ -89,7 +98,7 @@ final class LateWriteGuard {
     }
 
     /** As {@link #admitWrite}, for a write that nobody can confirm, so it never waits. */
-    void admitAbandonedWrite(PendingOperation pending, long ownershipTime, Consumer<PendingOperation> onPass) {
+    void admitAbandonedWrite(PendingOperation pending, long ownershipTime, ObjLongConsumer<PendingOperation> onPass) {
         Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
         setConfirmedTime(attempt, pending.operation().getAbandonmentTime());
         if (!queues.containsKey(pending.operation().getKey()) && canPass(attempt)) {
@@ -97,6 +106,23 @@ final class LateWriteGuard {
         } else {
             sendRefusal(attempt);
         }
+    }
+
+    /**
+     * As {@link #admitWrite}, for a {@code transaction} with a watch. It always passes, but as a failed watch if another write of
+     * its key may have passed since. Only the log can tell whether that write was an earlier attempt of the transaction.
+     */
+    void admitWatchedWrite(
+            PendingOperation pending,
+            Transaction transaction,
+            long ownershipTime,
+            ObjLongConsumer<PendingOperation> onPass) {
+        Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
+        attempt.watched = transaction;
+        attempt.confirmedTime = attempt.arrivalTime;
+        // It must not overtake a queued write, whose confirmation may date from before this one began.
+        getQueue(pending.operation().getKey()).add(attempt);
+        advanceQueue(pending.operation().getKey());
     }
 
     void confirmWrites(List<WriteId> writes, long confirmedTime) {
@@ -184,8 +210,23 @@ final class LateWriteGuard {
 
     private void passAttempt(Attempt attempt) {
         Operation write = attempt.pending.operation();
-        recentWrites.addWrite(attempt.keyHash, write.getSession(), write.getSequence(), attempt.arrivalTime);
-        attempt.onPass.accept(attempt.pending);
+        long passTime = replies.getClock().advanceTime();
+        Transaction watched = attempt.watched;
+        if (watched != null && !isUnchangedSince(attempt, watched.getWatchTime())) {
+            attempt.onPass.accept(attempt.pending.withFailedWatch(), passTime);
+            return;
+        }
+        if (watched == null || watched.getStepsCount() > 0) {
+            recentWrites.addWrite(
+                    attempt.keyHash, write.getSession(), write.getSequence(), attempt.arrivalTime, passTime);
+        }
+        attempt.onPass.accept(attempt.pending, passTime);
+    }
+
+    private boolean isUnchangedSince(Attempt attempt, long watchTime) {
+        return replies.getClock().hasIssued(watchTime)
+                && watchTime >= attempt.ownershipTime
+                && watchTime >= recentWrites.getLastPassTime(attempt.keyHash);
     }
 
     private void refuseAttempt(Attempt attempt) {

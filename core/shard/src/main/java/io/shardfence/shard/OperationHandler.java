@@ -2,6 +2,7 @@ package io.shardfence.shard;
 
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
@@ -12,6 +13,7 @@ import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Access;
 import io.shardfence.shard.state.Extent;
@@ -22,6 +24,7 @@ import io.shardfence.shard.state.WriteActions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,9 @@ final class OperationHandler {
     private static final int MAX_WAITING_COUNT = 8_192;
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int WRITE_OVERHEAD_BYTES = 48;
+    /** Limits an entry to 32 values that each replica must read before it applies the entry. */
+    private static final int RETURNED_VALUE_BYTES = MAX_ENTRY_BYTES / 32;
+
     private static final int READ_OVERHEAD_BYTES = 1 << 10;
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
@@ -45,6 +51,10 @@ final class OperationHandler {
     private final Proposals proposals;
     private final CopySenders senders;
     private final DeferredTask flush;
+    private final OwnershipTimes ownershipTimes;
+    /** In the order of the log. */
+    private final ArrayDeque<WriteListener> unappliedBatches = new ArrayDeque<>();
+
     private final StoreReads storeReads = new StoreReads();
     private ArrayDeque<PendingOperation> waiting = new ArrayDeque<>();
     /** The writes that wait for the copy of their chunk. */
@@ -54,13 +64,12 @@ final class OperationHandler {
     private List<PendingOperation> reads = new ArrayList<>();
     private List<PendingOperation> scheduledReads = new ArrayList<>();
     private List<PendingOperation> writes = new ArrayList<>();
+    /** When the first of {@link #writes} passed the guard. */
+    private long firstPassTime;
+
     private int writeBytes;
     private int pauseCount;
     private boolean closed;
-    private long guardedTerm;
-    private long termStartTime;
-    private long guardedCommitCount = -1;
-    private long mapChangeTime;
 
     OperationHandler(
             ServerContext server, ShardState state, Replica replica, Proposals proposals, CopySenders senders) {
@@ -69,6 +78,7 @@ final class OperationHandler {
         this.state = state;
         this.replica = replica;
         this.proposals = proposals;
+        this.ownershipTimes = new OwnershipTimes(server.replies().getClock(), state, replica);
         this.flush = new DeferredTask(server.env().scheduler(), () -> {
             proposeWrites();
             confirmReads();
@@ -80,7 +90,8 @@ final class OperationHandler {
         Operation operation = pending.operation();
         if (operation.getKind() == OperationKind.UNRECOGNIZED
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
-                || operation.getValue().size() > Limits.MAX_VALUE_BYTES) {
+                || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())
+                || (Transactions.isTransaction(operation) && !Transactions.isValid(operation))) {
             sendResult(pending, ResultCode.RESULT_CODE_INVALID);
         } else if (pending.isRead() && !RowChecksums.isIntact(operation)) {
             refuseDamagedOperation(pending);
@@ -100,7 +111,7 @@ final class OperationHandler {
 
     /** Dispatches the waiting operations again, after a change of ownership, of a freeze or of leadership. */
     void retryWaiting() {
-        updateGuardTimes();
+        ownershipTimes.updateTimes();
         retrySlowedWrites();
         if (!waiting.isEmpty()) {
             ArrayDeque<PendingOperation> retried = waiting;
@@ -176,8 +187,13 @@ final class OperationHandler {
     /** A full disk takes deletes, which are how it gets space back. */
     private boolean isStoreUnavailable(Operation write) {
         return server.store().isCongested()
-                || (write.getKind() != OperationKind.OPERATION_KIND_DELETE
-                        && (server.store().isDiskNearlyFull() || replica.lacksQuorumWithSpace()));
+                || ((server.store().isDiskNearlyFull() || replica.lacksQuorumWithSpace()) && mayAddRow(write));
+    }
+
+    private static boolean mayAddRow(Operation write) {
+        return Transactions.isTransaction(write)
+                ? Transactions.decodeTransaction(write).getStepsList().stream().anyMatch(OperationHandler::mayAddRow)
+                : write.getKind() != OperationKind.OPERATION_KIND_DELETE;
     }
 
     private void dispatchOperation(PendingOperation pending) {
@@ -199,39 +215,44 @@ final class OperationHandler {
         } else if (pauseCount > 0) {
             enqueueOperation(pending);
         } else if (senders.admitWrite(row, pending.getByteCount())) {
-            guardWrite(pending.withCreditBytes(senders.getWriteCost(row, pending.getByteCount())));
+            guardWrite(pending.withCreditBytes(senders.getWriteCost(row, pending.getByteCount())), row);
         } else {
             enqueueOperation(pending, slowedWrites);
         }
     }
 
     /** Writes must enter the log in the order in which they pass the guard, and in the same term. */
-    private void guardWrite(PendingOperation pending) {
+    private void guardWrite(PendingOperation pending, RowAddress row) {
         long term = replica.getTerm();
-        updateGuardTimes();
         LateWriteGuard guard = server.replies().getWriteGuard();
         // A sender adopts a map version at once, so a current version does not show that its caller still waited after
         // a move.
-        long ownershipTime = Math.max(termStartTime, mapChangeTime);
-        if (pending.operation().hasAbandonmentTime()) {
-            guard.admitAbandonedWrite(pending, ownershipTime, passed -> addWrite(passed, term));
+        long ownershipTime = ownershipTimes.getTime(row.chunk());
+        ObjLongConsumer<PendingOperation> onPass = (passed, passTime) -> addWrite(passed, term, passTime);
+        Transaction transaction = Transactions.decodeTransaction(pending.operation());
+        if (transaction.hasWatchTime()) {
+            guard.admitWatchedWrite(pending, transaction, ownershipTime, onPass);
+        } else if (pending.operation().hasAbandonmentTime()) {
+            guard.admitAbandonedWrite(pending, ownershipTime, onPass);
         } else {
-            guard.admitWrite(pending, ownershipTime, passed -> addWrite(passed, term));
+            guard.admitWrite(pending, ownershipTime, onPass);
         }
     }
 
-    private void updateGuardTimes() {
-        if (replica.getTerm() != guardedTerm && replica.isLeader()) {
-            guardedTerm = replica.getTerm();
-            termStartTime = server.replies().getClock().advanceTime();
+    /**
+     * Returns a time by which every passed write is applied. A write that is not applied yet fails the watch of its key,
+     * because the caller's next GET may miss it.
+     */
+    private long getWatchTime(RowAddress row) {
+        // The first use of an extent fixes its time, so that later moves of other chunks do not fail the watch.
+        ownershipTimes.getTime(row.chunk());
+        if (!unappliedBatches.isEmpty()) {
+            return unappliedBatches.element().firstPassTime - 1;
         }
-        if (state.getCommitCount() != guardedCommitCount) {
-            guardedCommitCount = state.getCommitCount();
-            mapChangeTime = server.replies().getClock().advanceTime();
-        }
+        return writes.isEmpty() ? server.replies().getClock().advanceTime() : firstPassTime - 1;
     }
 
-    private void addWrite(PendingOperation pending, long term) {
+    private void addWrite(PendingOperation pending, long term, long passTime) {
         if (!replica.isLeader() || replica.getTerm() != term) {
             sendResult(pending, ResultCode.RESULT_CODE_NOT_LEADER);
             return;
@@ -245,7 +266,13 @@ final class OperationHandler {
             return;
         }
         flush.request();
+        if (writes.isEmpty()) {
+            firstPassTime = passTime;
+        }
         writes.add(pending);
+        if (Transactions.decodeTransaction(pending.operation()).getReturnsValue()) {
+            writeBytes += RETURNED_VALUE_BYTES;
+        }
         writeBytes += WRITE_OVERHEAD_BYTES + pending.getByteCount();
         if (writeBytes >= MAX_ENTRY_BYTES) {
             proposeWrites();
@@ -287,7 +314,10 @@ final class OperationHandler {
         writeBytes = 0;
         DataRequest.Builder request = DataRequest.newBuilder();
         batch.forEach(pending -> request.addOperations(pending.operation()));
-        if (!proposals.proposeEntry(ShardEntry.newBuilder().setWrites(request), new WriteListener(batch))) {
+        WriteListener listener = new WriteListener(batch, firstPassTime);
+        if (proposals.proposeEntry(ShardEntry.newBuilder().setWrites(request), listener)) {
+            unappliedBatches.add(listener);
+        } else {
             // During a handover they wait, so that the answer can name the successor.
             batch.forEach(replica.isLeader() ? this::enqueueOperation : this::dispatchOperation);
         }
@@ -304,6 +334,10 @@ final class OperationHandler {
     }
 
     private void scheduleRead(PendingOperation pending) {
+        if (pending.operation().getKind() == OperationKind.OPERATION_KIND_WATCH) {
+            answerWatch(pending);
+            return;
+        }
         server.replies()
                 .getReadScheduler()
                 .scheduleRead(
@@ -315,6 +349,14 @@ final class OperationHandler {
                             flush.request();
                         },
                         () -> sendResult(pending, ResultCode.RESULT_CODE_NO_REPLY_SPACE));
+    }
+
+    private void answerWatch(PendingOperation pending) {
+        RowAddress row = locateRow(pending);
+        if (checkRead(pending, row, replica.getTerm())) {
+            server.replies()
+                    .sendResult(pending, createResult(ResultCode.RESULT_CODE_OK).setWatchTime(getWatchTime(row)));
+        }
     }
 
     private void readRows() {
@@ -434,13 +476,19 @@ final class OperationHandler {
 
     private final class WriteListener implements Proposals.Listener {
         private final List<PendingOperation> batch;
+        private final long firstPassTime;
 
-        WriteListener(List<PendingOperation> batch) {
+        WriteListener(List<PendingOperation> batch, long firstPassTime) {
+            this.firstPassTime = firstPassTime;
             this.batch = batch;
         }
 
         @Override
-        public void onWriteApplied(int index, ResultCode code) {
+        public void onWriteApplied(int index, Result result) {
+            if (index == batch.size() - 1) {
+                unappliedBatches.remove(this);
+            }
+            ResultCode code = result.getCode();
             PendingOperation pending = batch.get(index);
             if (code != ResultCode.RESULT_CODE_OK && pending.creditBytes() > 0) {
                 senders.refundWrite(locateRow(pending), pending.creditBytes());
@@ -448,12 +496,13 @@ final class OperationHandler {
                 senders.settleWrite(locateRow(pending), pending.getByteCount(), pending.creditBytes());
             }
             if (code != ResultCode.RESULT_CODE_UNAVAILABLE || checkAccess(pending, locateRow(pending))) {
-                sendResult(pending, code);
+                server.replies().sendResult(pending, createResult(code).mergeFrom(result));
             }
         }
 
         @Override
         public void onLeadershipLost() {
+            unappliedBatches.remove(this);
             batch.forEach(pending -> sendResult(pending, ResultCode.RESULT_CODE_LEADERSHIP_LOST));
         }
     }

@@ -1,7 +1,7 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.Operation;
-import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.WriteId;
 
 /** A read or write that has arrived from {@code peer} and has not been answered, with its request's confirmed time. */
@@ -17,6 +17,11 @@ record PendingOperation(int peer, Operation operation, long arrivalMs, long conf
                 : new PendingOperation(peer, operation, arrivalMs, confirmedTime, byteCount);
     }
 
+    PendingOperation withFailedWatch() {
+        return new PendingOperation(
+                peer, operation.toBuilder().setWatchFailed(true).build(), arrivalMs, confirmedTime, creditBytes);
+    }
+
     WriteId getId() {
         return WriteId.newBuilder()
                 .setSession(operation.getSession())
@@ -25,8 +30,7 @@ record PendingOperation(int peer, Operation operation, long arrivalMs, long conf
     }
 
     boolean isRead() {
-        return operation.getKind() == OperationKind.OPERATION_KIND_GET
-                || operation.getKind() == OperationKind.OPERATION_KIND_EXISTS;
+        return Transactions.isRead(operation.getKind());
     }
 
     int getByteCount() {

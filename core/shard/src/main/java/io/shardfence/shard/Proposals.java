@@ -2,7 +2,7 @@ package io.shardfence.shard;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Protos;
-import io.shardfence.protocol.wire.ResultCode;
+import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import java.util.ArrayDeque;
@@ -56,7 +56,7 @@ final class Proposals {
     interface Listener {
         Listener NONE = new Listener() {};
 
-        default void onWriteApplied(int index, ResultCode code) {}
+        default void onWriteApplied(int index, Result result) {}
 
         default void onEntryApplied(boolean accepted) {}
 

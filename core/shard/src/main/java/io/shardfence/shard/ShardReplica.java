@@ -12,6 +12,7 @@ import io.shardfence.protocol.wire.Directive;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.protocol.wire.ExportRequest;
+import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.ScrubMessage;
 import io.shardfence.protocol.wire.ShardEntry;
@@ -360,9 +361,9 @@ final class ShardReplica implements StateMachine {
     private boolean applyWrites(DataRequest writes, Proposals.Listener listener) {
         boolean anyServed = false;
         for (int index = 0; index < writes.getOperationsCount(); index++) {
-            ResultCode code = writeActions.applyWrite(writes.getOperations(index));
-            anyServed |= code == ResultCode.RESULT_CODE_OK;
-            listener.onWriteApplied(index, code);
+            Result result = writeActions.applyWrite(writes.getOperations(index));
+            anyServed |= result.getCode() == ResultCode.RESULT_CODE_OK;
+            listener.onWriteApplied(index, result);
         }
         return anyServed;
     }

@@ -24,6 +24,7 @@ import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.ShardQuery;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.RowAddress;
 import io.shardfence.shard.state.ScriptedShard;
@@ -55,6 +56,38 @@ class ShardReplicaTest {
         completeRead(false);
 
         assertThat(takeResultCode()).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
+    }
+
+    /** The caller's GET after the watch would miss that write. */
+    @Test
+    void writeThatIsNotAppliedWhenItsKeyIsWatchedFailsTheWatch() {
+        sendOperation(OperationKind.OPERATION_KIND_SET);
+        server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 1_000);
+        sendOperation(OperationKind.OPERATION_KIND_WATCH);
+        completeRead(true);
+        long watchTime = server.takeMessage(message -> message.getDataReply().getResultsCount() > 0)
+                .getDataReply()
+                .getResults(0)
+                .getWatchTime();
+        replica.commitProposals(shard);
+        assertThat(takeResultCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
+
+        server.sendOperation(
+                shard,
+                Operation.newBuilder()
+                        .setKind(OperationKind.OPERATION_KIND_TRANSACTION)
+                        .setSequence(1)
+                        .setKey(ByteString.copyFromUtf8("key"))
+                        .setValue(Transaction.newBuilder()
+                                .setWatchTime(watchTime)
+                                .build()
+                                .toByteString())
+                        .build());
+        server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 1_000);
+        // The entry waits for the read of its row.
+        server.scheduler.repeat(1, () -> replica.commitProposals(shard));
+
+        assertThat(takeResultCode()).isEqualTo(ResultCode.RESULT_CODE_WATCH_FAILED);
     }
 
     @Test

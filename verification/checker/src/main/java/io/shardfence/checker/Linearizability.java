@@ -31,7 +31,7 @@ final class Linearizability {
                 return operation + " has no condition that could fail";
             }
             needsSearch |= operation.isRelevant()
-                    && operation.type() != OperationType.SET
+                    && (operation.type() != OperationType.SET || operation.hasPreviousValue())
                     && !operation.type().isGet();
         }
         ValueZone initialZone = new ValueZone(null);

@@ -1,7 +1,23 @@
 package io.shardfence.checker;
 
-/** One read or write of a key. {@code value} is the id of the value that a SET sent or a GET returned. */
-record Operation(OperationType type, OperationResult result, long value, long invokeNs, long completeNs) {
+/**
+ * One read or write of a key.
+ *
+ * @param value the id of the value that a SET sent or a GET returned
+ * @param previousValue see {@link OperationLog#recordPreviousValue}
+ */
+record Operation(
+        OperationType type, OperationResult result, long value, long invokeNs, long completeNs, long previousValue) {
+    static final long ANY_PREVIOUS_VALUE = Long.MIN_VALUE;
+
+    Operation(OperationType type, OperationResult result, long value, long invokeNs, long completeNs) {
+        this(type, result, value, invokeNs, completeNs, ANY_PREVIOUS_VALUE);
+    }
+
+    boolean hasPreviousValue() {
+        return previousValue != ANY_PREVIOUS_VALUE;
+    }
+
     /** Returns whether the operation constrains or may have changed the key's state. */
     boolean isRelevant() {
         return result == OperationResult.OK
@@ -24,7 +40,8 @@ record Operation(OperationType type, OperationResult result, long value, long in
 
     @Override
     public String toString() {
-        return type + (type.isSet() || isValueRead() ? " " + value : "") + " " + result + " [" + invokeNs + ".."
+        return type + (type.isSet() || isValueRead() ? " " + value : "")
+                + (hasPreviousValue() ? " replacing " + previousValue : "") + " " + result + " [" + invokeNs + ".."
                 + (completeNs == Long.MAX_VALUE ? "" : completeNs) + "]";
     }
 }

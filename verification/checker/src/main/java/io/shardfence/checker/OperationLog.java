@@ -1,5 +1,7 @@
 package io.shardfence.checker;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,6 +18,9 @@ public final class OperationLog {
     /** The id to record for bytes that no SET sent. */
     public static final long CORRUPT_VALUE = -1;
 
+    /** The previous value of a key without a row. */
+    public static final long NO_ROW = Transition.ABSENT;
+
     private static final int BLOCK_OPERATIONS = 512;
     // The fields of an operation. The header packs the key, the type and the result.
     private static final int HEADER = 0;
@@ -27,6 +32,7 @@ public final class OperationLog {
     private static final OperationResult[] RESULTS = OperationResult.values();
 
     private final List<long[]> blocks = new ArrayList<>();
+    private final Int2LongMap previousValues = new Int2LongOpenHashMap();
     private int operationCount;
     private int keyBound;
 
@@ -64,6 +70,14 @@ public final class OperationLog {
             setField(index, VALUE, readValue);
         }
         setField(index, COMPLETE_NS, completeNs);
+    }
+
+    /**
+     * Records that the SET at {@code index} takes effect, if at all, directly after {@code previousValue}, as SET GET and a
+     * watched write do. The log must also have a GET that returned this value, unless it is {@link #NO_ROW}.
+     */
+    public synchronized void recordPreviousValue(int index, long previousValue) {
+        previousValues.put(index, previousValue);
     }
 
     public synchronized int getOperationCount() {
@@ -112,7 +126,8 @@ public final class OperationLog {
                 RESULTS[(int) (header & 0xff)],
                 getField(index, VALUE),
                 getField(index, INVOKE_NS),
-                getField(index, COMPLETE_NS));
+                getField(index, COMPLETE_NS),
+                previousValues.getOrDefault(index, Operation.ANY_PREVIOUS_VALUE));
     }
 
     private static OperationType decodeType(long header) {

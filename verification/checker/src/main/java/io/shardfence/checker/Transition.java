@@ -30,6 +30,9 @@ record Transition(Operation operation, long guard, long effect, long deadlineNs)
         }
         ValueZone zone = zones.get(operation.value());
         long guard = type == OperationType.SET ? ANY : type == OperationType.SET_IF_ABSENT ? ABSENT : PRESENT;
+        if (operation.hasPreviousValue()) {
+            guard = operation.previousValue();
+        }
         return new Transition(operation, guard, zone.readCount > 0 ? operation.value() : UNREAD, zone.firstDeadlineNs);
     }
 

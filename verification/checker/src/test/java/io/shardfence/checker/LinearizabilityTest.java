@@ -42,6 +42,25 @@ class LinearizabilityTest {
     }
 
     @Test
+    void writeMustDirectlyFollowItsPreviousValue() {
+        List<Operation> start = List.of(new Operation(SET, OK, 1, 1, 2), new Operation(GET, OK, 1, 3, 4));
+        Operation watchedWrite = new Operation(SET, OK, 3, 7, 8, 1);
+
+        assertThat(findErrorAfter(start, new Operation(SET, OK, 2, 5, 9), watchedWrite))
+                .isNull();
+        assertThat(findErrorAfter(start, new Operation(SET, OK, 2, 5, 6), watchedWrite))
+                .contains("SET 3 replacing 1");
+        assertThat(findErrorAfter(start, new Operation(SET, OK, 2, 5, 9, 1), watchedWrite))
+                .isNotNull();
+    }
+
+    private static String findErrorAfter(List<Operation> start, Operation... later) {
+        List<Operation> operations = new ArrayList<>(start);
+        operations.addAll(List.of(later));
+        return Linearizability.findError(operations);
+    }
+
+    @Test
     void acceptsLongHistoryOfAllTypesWithUnknownWrites() {
         OperationType[] types = {GET, SET, EXISTS, SET_IF_ABSENT, SET_IF_PRESENT, DELETE};
         assertThat(Linearizability.findError(generateOperations(new SplittableRandom(2), types, 20_000, 8, 500)))

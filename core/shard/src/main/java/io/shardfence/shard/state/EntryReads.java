@@ -1,13 +1,14 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds out which of the rows that an entry tests exist. It keeps no stored value, and a plain SET needs nothing. */
+/** Reads the rows that an entry tests or returns. A plain SET needs nothing. */
 public final class EntryReads {
     private final ShardState state;
 
@@ -18,16 +19,23 @@ public final class EntryReads {
     /** Runs {@code onReady}, possibly within the call, when {@code entry} can be applied. No other may be applied first. */
     public void prefetchEntry(ShardEntry entry, Runnable onReady) {
         state.prefetched.clear();
-        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> testedKeys = new ArrayList<>();
+        List<byte[]> returnedKeys = new ArrayList<>();
         for (Operation write : entry.getWrites().getOperationsList()) {
-            collectWriteReads(write, keys);
+            collectWriteReads(
+                    write, Transactions.decodeTransaction(write).getReturnsValue() ? returnedKeys : testedKeys);
         }
+        // The values come last, because a key can be in both lists.
+        prefetchKeys(testedKeys, 0, () -> prefetchKeys(returnedKeys, Long.MAX_VALUE, onReady));
+    }
+
+    private void prefetchKeys(List<byte[]> keys, long maxBytes, Runnable onReady) {
         if (keys.isEmpty()) {
             onReady.run();
             return;
         }
         state.env.tracer().hitProbe(ShardProbe.ENTRY_READS_STORE);
-        state.store.read(keys, 0, values -> {
+        state.store.read(keys, maxBytes, values -> {
             state.prefetched.addAll(keys, values);
             onReady.run();
         });

@@ -16,7 +16,11 @@ final class RowStore {
     }
 
     boolean hasRow(long storageId, RowAddress row) {
-        return prefetched.isPresent(StoreKeys.encodeRow(storageId, row));
+        return getPrefetchedValue(storageId, row) != null;
+    }
+
+    byte @Nullable [] getPrefetchedValue(long storageId, RowAddress row) {
+        return prefetched.getValue(StoreKeys.encodeRow(storageId, row));
     }
 
     /** Writes the row, or deletes it if {@code value} is null. Returns the change in the chunk's size. */
@@ -27,7 +31,7 @@ final class RowStore {
         } else {
             store.put(rowKey, value);
         }
-        prefetched.updatePresence(rowKey, value != null);
+        prefetched.updateValue(rowKey, value);
         return samples.recordRow(row.chunk(), rowKey, value);
     }
 }

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -89,12 +90,19 @@ final class WriteRecords {
         return write.getEpoch() < floors.getMinEpoch() ? ResultCode.RESULT_CODE_STALE_EPOCH : null;
     }
 
-    void add(Operation write, int chunk, ResultCode code) {
+    /** {@link #findResult} must just have returned the recorded result of the transaction {@code write}. */
+    boolean hasRowExisted(Operation write) {
+        return Objects.requireNonNull(sessions.get(write.getSession()).records.findRecord(write.getSequence()))
+                .getRowExisted();
+    }
+
+    void add(Operation write, int chunk, ResultCode code, boolean rowExisted) {
         insertRecord(WriteRecord.newBuilder()
                 .setSession(write.getSession())
                 .setSequence(write.getSequence())
                 .setChunk(chunk)
                 .setCode(code)
+                .setRowExisted(rowExisted)
                 .setChainStart(write.getChainStart())
                 .setFirstMapVersion(write.getFirstMapVersion())
                 .build());

@@ -122,7 +122,7 @@ public final class ScriptedShard {
 
     ResultCode writeRow(Operation.Builder operation) {
         prefetchEntry(ShardEntry.newBuilder().setWrites(DataRequest.newBuilder().addOperations(operation)));
-        return new WriteActions(state).applyWrite(operation.build());
+        return new WriteActions(state).applyWrite(operation.build()).getCode();
     }
 
     String readRow(String key) {

@@ -1,30 +1,34 @@
 package io.shardfence.server.resp;
 
 import io.shardfence.protocol.wire.OperationKind;
+import java.util.function.Supplier;
 
 /** Turns one connection's commands into executions. */
 final class CommandDispatcher {
-    private static final String NO_TRANSACTIONS = "transactions are not supported";
-
     private final Keyspace keyspace;
     private final Handshake handshake;
-    /**
-     * Set from MULTI to its EXEC or DISCARD. MULTI itself succeeds, because after an error some clients go on to send the
-     * transaction, which must not run, and others never send the EXEC that would end the refusal.
-     */
-    private boolean inRefusedTransaction;
+    private final TransactionCommands transaction;
 
-    CommandDispatcher(Keyspace keyspace, Handshake handshake) {
+    CommandDispatcher(Keyspace keyspace, Handshake handshake, TransactionCommands transaction) {
         this.keyspace = keyspace;
         this.handshake = handshake;
+        this.transaction = transaction;
     }
 
     Execution dispatchCommand(String name, Request.Command command) {
         if (!handshake.isAuthenticated() && !name.equals("AUTH") && !name.equals("HELLO")) {
             return Execution.createImmediate(Handshake.AUTH_REQUIRED);
-        } else if (inRefusedTransaction) {
-            return refuseTransactionCommand(name);
+        } else if (name.equals("EXEC")) {
+            return transaction.parseExec(command);
+        } else if (name.equals("DISCARD")) {
+            return runWithoutArguments(command, transaction::runDiscard);
+        } else if (transaction.isQueueing()) {
+            return transaction.queueCommand(command, parseQueuedCommand(name, command));
         }
+        return parseCommand(name, command);
+    }
+
+    private Execution parseCommand(String name, Request.Command command) {
         return switch (name) {
             case "GET" -> DataCommands.parseGet(command);
             case "SET" -> DataCommands.parseSet(command);
@@ -32,21 +36,26 @@ final class CommandDispatcher {
             case "EXISTS" -> DataCommands.parseMultiKey(OperationKind.OPERATION_KIND_EXISTS, command);
             case "DEL" -> DataCommands.parseMultiKey(OperationKind.OPERATION_KIND_DELETE, command);
             case "SCAN" -> ScanExecution.parseScan(keyspace, command);
-            case "MULTI" -> {
-                inRefusedTransaction = true;
-                yield Execution.createImmediate(Reply.OK);
-            }
+            case "WATCH" -> transaction.parseWatch(command);
+            case "UNWATCH" -> runWithoutArguments(command, transaction::runUnwatch);
+            case "MULTI" -> runWithoutArguments(command, transaction::runMulti);
             default -> Execution.createImmediate(handshake.runCommand(name, command));
         };
     }
 
-    private Execution refuseTransactionCommand(String name) {
-        inRefusedTransaction = !name.equals("EXEC") && !name.equals("DISCARD");
+    /** Only commands whose parsing has no effect can wait for an EXEC. */
+    private Execution parseQueuedCommand(String name, Request.Command command) {
         return switch (name) {
-            case "EXEC" -> Execution.createError("EXECABORT " + NO_TRANSACTIONS + ", so nothing has run");
-            case "DISCARD" -> Execution.createImmediate(Reply.OK);
+            case "GET", "SET", "MGET", "EXISTS", "DEL", "PING", "ECHO" -> parseCommand(name, command);
+            case "UNWATCH" -> runWithoutArguments(command, () -> Execution.createImmediate(Reply.OK));
             default ->
-                Execution.createError("ERR " + NO_TRANSACTIONS + ", so nothing runs from MULTI to EXEC or DISCARD");
+                Execution.createError("ERR Command '" + command.getName() + "' not allowed inside a transaction");
         };
+    }
+
+    private Execution runWithoutArguments(Request.Command command, Supplier<Execution> action) {
+        return command.getArgumentCount() == 1
+                ? action.get()
+                : transaction.refuseCommand(Execution.createImmediate(command.createArityError()));
     }
 }

@@ -7,11 +7,16 @@ interface Execution {
     /** Starts as much as {@code window} allows. Returns true once the next command may start. */
     boolean startOperations(OperationWindow window, Consumer<Reply> onReply);
 
-    static Execution createImmediate(Reply reply) {
-        return (window, onReply) -> {
+    record Immediate(Reply reply) implements Execution {
+        @Override
+        public boolean startOperations(OperationWindow window, Consumer<Reply> onReply) {
             onReply.accept(reply);
             return true;
-        };
+        }
+    }
+
+    static Execution createImmediate(Reply reply) {
+        return new Immediate(reply);
     }
 
     static Execution createError(String text) {

@@ -81,7 +81,7 @@ final class Handshake {
             case "INFO" -> Reply.createBulk(INFO);
             default ->
                 Reply.createError("ERR unknown command '" + command.getText(0)
-                        + "'; the data commands are GET, SET, DEL, EXISTS, MGET and SCAN");
+                        + "'; the data commands are GET, SET, DEL, EXISTS, MGET, SCAN, WATCH, MULTI and EXEC");
         };
     }
 

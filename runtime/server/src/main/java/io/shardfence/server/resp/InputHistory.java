@@ -1,7 +1,9 @@
 package io.shardfence.server.resp;
 
 /**
- * Decides whether the writes of a connection whose input has ended are worth an attempt. TCP does not tell a client that
+ * When a connection's input arrived.
+ *
+ * <p>It decides whether the writes of a connection whose input has ended are worth an attempt. TCP does not tell a client that
  * has given up from a script that reads on, as {@code nc -N} does, so they run only as abandoned writes in any case.
  */
 final class InputHistory {
@@ -10,12 +12,28 @@ final class InputHistory {
 
     private final LoopMonitor monitor;
     private long lastInputTick = -1;
+    private long readOffset;
+    private long commandEndOffset;
 
     InputHistory(LoopMonitor monitor) {
         this.monitor = monitor;
     }
 
-    void recordInput() {
+    long getReadOffset() {
+        return readOffset;
+    }
+
+    long getCommandEndOffset() {
+        return commandEndOffset;
+    }
+
+    /** Notes that a command ends {@code unparsedBytes} before the end of the input. */
+    void recordCommand(int unparsedBytes) {
+        commandEndOffset = readOffset - unparsedBytes;
+    }
+
+    void recordInput(int byteCount) {
+        readOffset += byteCount;
         lastInputTick = monitor.getTickCount();
     }
 

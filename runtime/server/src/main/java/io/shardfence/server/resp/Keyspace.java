@@ -15,7 +15,7 @@ interface Keyspace {
     /** Above a failover or a cutover, and below the shortest default timeout of a stock client, Jedis's 2 s. */
     long TIMEOUT_MS = Long.getLong("shardfence.resp.timeoutMs", 1_800);
 
-    /** Pending operations take effect in any order, except unconditional SETs of one key, which keep theirs. A GET may end with {@link DataResult#NO_REPLY_SPACE} if {@code maxValueBytes} is below the limit of a value. */
+    /** Pending operations take effect in any order, except unconditional SETs of one key, which keep theirs. One that returns a value may end with {@link DataResult#NO_REPLY_SPACE} if {@code maxValueBytes} is below the limit of a value. */
     Cancellable execute(
             Caller caller,
             OperationKind kind,
@@ -43,9 +43,7 @@ interface Keyspace {
                     ByteString value,
                     int maxValueBytes,
                     Consumer<DataResult> callback) {
-                return kind == OperationKind.OPERATION_KIND_GET
-                        ? client.readValue(key, maxValueBytes, TIMEOUT_MS, callback)
-                        : client.execute(caller, kind, key, value, TIMEOUT_MS, callback);
+                return client.executeWithReplyLimit(caller, kind, key, value, maxValueBytes, TIMEOUT_MS, callback);
             }
 
             @Override

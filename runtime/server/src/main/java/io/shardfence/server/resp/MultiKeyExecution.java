@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.KeyTransaction.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** MGET, EXISTS or DEL, as one operation per key. A failure on any key fails the command. */
-final class MultiKeyExecution implements Execution {
+final class MultiKeyExecution implements RowCommand {
     static final int MAX_REPLY_BYTES = 64 << 20;
 
     private final OperationKind kind;
@@ -32,7 +33,7 @@ final class MultiKeyExecution implements Execution {
     public boolean startOperations(OperationWindow window, Consumer<Reply> onReply) {
         while (!isFullyStarted() && window.hasCapacity()) {
             int index = startedCount++;
-            window.addOperation(kind, keys.get(index), ByteString.EMPTY, result -> {
+            window.addOperation(keys.get(index), getStep(), result -> {
                 recordResult(index, result);
                 window.getMemory().bytes.addBytes(result.value().size());
                 if (isFullyStarted() && finishedCount == startedCount) {
@@ -42,6 +43,24 @@ final class MultiKeyExecution implements Execution {
             });
         }
         return isFullyStarted();
+    }
+
+    @Override
+    public List<ByteString> getKeys() {
+        return keys;
+    }
+
+    @Override
+    public Step getStep() {
+        return new Step(kind, ByteString.EMPTY);
+    }
+
+    @Override
+    public Reply createReply(List<DataResult> results) {
+        for (int index = 0; index < results.size(); index++) {
+            recordResult(index, results.get(index));
+        }
+        return createReply();
     }
 
     private boolean isFullyStarted() {

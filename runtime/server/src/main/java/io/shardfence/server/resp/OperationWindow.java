@@ -4,13 +4,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.routing.Caller;
+import io.shardfence.routing.KeyTransaction;
+import io.shardfence.routing.KeyTransaction.Step;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
@@ -96,10 +100,25 @@ final class OperationWindow {
     }
 
     /** {@code callback} may run within the call. */
-    void addOperation(OperationKind kind, ByteString key, ByteString value, Consumer<DataResult> callback) {
-        KeyQueue queue = keyQueues.computeIfAbsent(key, KeyQueue::new);
+    void addOperation(ByteString key, Step step, Consumer<DataResult> callback) {
+        KeyTransaction work = new KeyTransaction(key, List.of(step), null);
+        if (step.isWrite() && step.returnsValue()) {
+            addTransaction(
+                    work, result -> callback.accept(work.getStepResults(result).get(0)));
+        } else {
+            queueOperation(step.kind(), work, callback);
+        }
+    }
+
+    /** As {@link #addOperation}. {@code callback} gets the result of the whole transaction. */
+    void addTransaction(KeyTransaction transaction, Consumer<DataResult> callback) {
+        queueOperation(OperationKind.OPERATION_KIND_TRANSACTION, transaction, callback);
+    }
+
+    private void queueOperation(OperationKind kind, KeyTransaction work, Consumer<DataResult> callback) {
+        KeyQueue queue = keyQueues.computeIfAbsent(work.key(), KeyQueue::new);
         operationCount++;
-        queue.waiting.add(new QueuedOperation(queue, kind, value, callback));
+        queue.waiting.add(new QueuedOperation(queue, kind, work, callback));
         queue.releaseOperations();
         startReadyOperations();
     }
@@ -166,22 +185,22 @@ final class OperationWindow {
         private final long arrivalSeconds = outageClock.getCommandArrivalSeconds();
         private final KeyQueue queue;
         private final OperationKind kind;
-        private final ByteString value;
+        private final KeyTransaction work;
         private final Consumer<DataResult> callback;
         private int minReservationBytes = MIN_READ_RESERVATION_BYTES;
         private int reservedBytes;
         private int transferBytes;
         private long startNs;
 
-        QueuedOperation(KeyQueue queue, OperationKind kind, ByteString value, Consumer<DataResult> callback) {
+        QueuedOperation(KeyQueue queue, OperationKind kind, KeyTransaction work, Consumer<DataResult> callback) {
             this.queue = queue;
             this.kind = kind;
-            this.value = value;
+            this.work = work;
             this.callback = callback;
         }
 
         boolean isWrite() {
-            return kind != OperationKind.OPERATION_KIND_GET && kind != OperationKind.OPERATION_KIND_EXISTS;
+            return !Transactions.isRead(kind);
         }
 
         boolean isSet() {
@@ -190,14 +209,14 @@ final class OperationWindow {
 
         /** The bytes of a write were reserved when it was parsed. */
         boolean reserveMemory() {
-            if (kind == OperationKind.OPERATION_KIND_GET && reservedBytes == 0) {
+            if (work.needsPreviousValue() && reservedBytes == 0) {
                 int byteCount = Math.min(Limits.MAX_VALUE_BYTES, Math.max(minReservationBytes, 2 * recentValueBytes));
                 if (!memory.reserveBytes(byteCount)) {
                     return false;
                 }
                 reservedBytes = byteCount;
             }
-            int valueBytes = reservedBytes + value.size();
+            int valueBytes = reservedBytes + work.getMaxValueBytes();
             if (valueBytes > MemoryBudget.GUARANTEED_BYTES) {
                 if (!memory.reserveTransfer(valueBytes)) {
                     return false;
@@ -210,7 +229,12 @@ final class OperationWindow {
         void startOperation() {
             memory.runningOperationCount++;
             startNs = outageClock.getRunningNs();
-            Cancellable running = keyspace.execute(caller, kind, queue.key, value, reservedBytes, this::onResult);
+            ByteString value = kind == OperationKind.OPERATION_KIND_TRANSACTION
+                    ? work.encodeValue()
+                    : work.steps().get(0).value();
+            // A watch is a proof of its own, so the state of the connection does not matter.
+            Caller origin = work.watch() == null ? caller : new Caller();
+            Cancellable running = keyspace.execute(origin, kind, queue.key, value, reservedBytes, this::onResult);
             if (isWrite()) {
                 runningWrites.put(this, running);
             }
@@ -232,7 +256,7 @@ final class OperationWindow {
                 releaseMemory();
                 ready.add(this);
             } else {
-                if (result.isFailure()) {
+                if (result.isFailure() && !result.equals(KeyTransaction.WATCH_FAILED)) {
                     outageClock.recordFailure(startNs);
                 }
                 recentValueBytes = Math.max(valueBytes, recentValueBytes - recentValueBytes / 16);

@@ -11,7 +11,8 @@ import java.util.List;
 /** A reply. The two protocol versions differ only in how they encode a null and a map. */
 sealed interface Reply {
     Reply OK = createStatus("OK");
-    Reply NULL = new Null();
+    Reply NULL = new Null('$');
+    Reply NULL_ARRAY = new Null('*');
 
     /** An upper bound on a type byte, a length and two line ends. */
     int FRAMING_BYTES = 16;
@@ -24,6 +25,10 @@ sealed interface Reply {
 
     /** Returns the sum over the parts. */
     long getMemoryBytes();
+
+    default boolean isError() {
+        return this instanceof Line line && line.type() == '-';
+    }
 
     static Reply createStatus(String text) {
         return new Line('+', text);
@@ -115,15 +120,30 @@ sealed interface Reply {
         }
     }
 
-    record Null() implements Reply {
+    /** {@code type} applies in RESP2. */
+    record Null(char type) implements Reply {
         @Override
         public void addParts(Protocol protocol, Collection<Part> parts) {
-            parts.add(protocol == Protocol.RESP3 ? new Header('_', "") : new Header('$', "-1"));
+            parts.add(protocol == Protocol.RESP3 ? new Header('_', "") : new Header(type, "-1"));
         }
 
         @Override
         public long getMemoryBytes() {
             return Header.MEMORY_BYTES;
+        }
+    }
+
+    /** Runs {@code onSend} when all earlier replies are ready, just before it is written. */
+    record Observed(Reply reply, Runnable onSend) implements Reply {
+        @Override
+        public void addParts(Protocol protocol, Collection<Part> parts) {
+            onSend.run();
+            reply.addParts(protocol, parts);
+        }
+
+        @Override
+        public long getMemoryBytes() {
+            return reply.getMemoryBytes();
         }
     }
 

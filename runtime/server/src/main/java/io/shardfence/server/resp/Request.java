@@ -26,9 +26,13 @@ sealed interface Request {
             return getText(index).toUpperCase(Locale.ROOT);
         }
 
+        /** Returns the name as errors quote it. */
+        String getName() {
+            return getText(0).toLowerCase(Locale.ROOT);
+        }
+
         Reply createArityError() {
-            return Reply.createError(
-                    "ERR wrong number of arguments for '" + getText(0).toLowerCase(Locale.ROOT) + "' command");
+            return Reply.createError("ERR wrong number of arguments for '" + getName() + "' command");
         }
     }
 

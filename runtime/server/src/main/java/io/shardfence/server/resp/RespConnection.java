@@ -47,6 +47,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final Runnable turnTrigger;
     private final ConnectionMemory memory;
     private final CommandDispatcher dispatcher;
+    private final TransactionCommands transaction;
     private final RequestParser parser;
     private final OperationWindow window;
     private final ReplyQueue replies;
@@ -103,13 +104,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.budget = router.memoryBudget();
         this.turnTrigger = router.turns().createTrigger(this::runTurn);
         this.memory = new ConnectionMemory(router, turnTrigger, this::abortConnection);
-        this.dispatcher = new CommandDispatcher(router.keyspace(), handshake);
+        this.history = new InputHistory(router.monitor());
+        this.transaction = new TransactionCommands(history, memory);
+        this.dispatcher = new CommandDispatcher(router.keyspace(), handshake, transaction);
         this.parser = new RequestParser(memory);
         this.outageClock = new OutageClock(router.monitor());
         this.window = new OperationWindow(router.keyspace(), caller, outageClock, memory, turnTrigger);
         LinkTimeout linkTimeout = new LinkTimeout(channel, router.tcpStateReader(), this::resetUnreachableConnection);
         this.replies = new ReplyQueue(channel, memory, turnTrigger, linkTimeout::onOutput);
-        this.history = new InputHistory(router.monitor());
         this.readAhead = new ReadAhead(channel, budget, replies, new ReadAheadListener());
         this.closeDetector = new CloseDetector(channel, router, replies, caller, this::prepareAbandonment, turnTrigger);
     }
@@ -145,8 +147,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             ((ByteBuf) message).release();
             return;
         }
-        history.recordInput();
         int byteCount = ((ByteBuf) message).readableBytes();
+        history.recordInput(byteCount);
         unpolledBytes += byteCount;
         outageClock.recordInput(byteCount);
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
@@ -303,7 +305,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
         writeReplies();
         closeDetector.startChecks();
-        boolean isInsideCommand = needsInput && hasUnparsedInput();
+        boolean isInsideCommand = needsInput && (hasUnparsedInput() || transaction.isQueueing());
         memory.bytes.setClientWait(
                 replies.isWriting() ? ClientWait.OUTPUT : isInsideCommand ? ClientWait.INPUT : ClientWait.NONE);
         memory.finishTurn();
@@ -353,6 +355,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             }
             memory.bytes.recordProgress(ClientWait.INPUT);
             outageClock.recordCommand(input.readableBytes());
+            history.recordCommand(input.readableBytes());
             Execution execution = createExecution(request);
             startingCommand = new StartingCommand(
                     execution, replies.reserveSlot(handshake.getProtocol(), parser.takeReservedBytes()));
@@ -377,6 +380,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void trimInput() {
         if (closing) {
             memory.bytes.addBytes(-parser.takeReservedBytes());
+            transaction.reset();
         }
         if (closing || input.readableBytes() < input.capacity() / 4) {
             ByteBuf previous = input;
@@ -414,7 +418,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             return closing ? Execution.createImmediate(Reply.OK) : dispatcher.dispatchCommand(name, command);
         } else if (request instanceof Request.Oversized oversized) {
             return handshake.isAuthenticated()
-                    ? Execution.createError("ERR " + oversized.reason())
+                    ? transaction.refuseCommand(Execution.createError("ERR " + oversized.reason()))
                     : Execution.createImmediate(Handshake.AUTH_REQUIRED);
         }
         closing = true;

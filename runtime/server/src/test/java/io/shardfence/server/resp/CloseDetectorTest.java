@@ -3,6 +3,7 @@ package io.shardfence.server.resp;
 import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayList;
@@ -85,17 +86,24 @@ class CloseDetectorTest {
         assertThat(keyspace.firstAbandonmentTime).isZero();
     }
 
-    /** The client has closed before the first poll, and another has then written the key. */
-    @Test
-    void backlogIsNotConfirmedWhileItsRemainderAndItsCloseAreDelayed() {
-        connection.sendBytes(PIPELINE);
-        assertThat(keyspace.getPendingCount()).isZero();
+    /**
+     * The client has closed, and its close is delayed by the network, or is a half-close behind input that the router has no memory to
+     * read. No proof covers those, so only a watch does.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transactionDoesNotUndoALaterWriteAlthoughItsCloseStaysHidden(boolean lacksMemory) {
+        if (lacksMemory) {
+            preventReadingAhead();
+        }
+        connection.runCommand("WATCH", "contended");
+        keyspace.addRow("contended");
 
+        String output = connection.exchangeBytes("MULTI\n" + CONTENDED_WRITE + "EXEC\n" + WRITE.repeat(2_000));
         connection.runLoop(PROOF_MS);
-        int confirmedCount = keyspace.getPendingCount();
-        connection.sendLastBytes(PIPELINE);
 
-        KnownBugs.expectFailure("wire-2", () -> assertThat(confirmedCount).isZero());
+        assertThat(output + connection.readReplies()).startsWith("+OK\r\n+QUEUED\r\n*-1\r\n");
+        assertThat(keyspace.rows.values()).contains(ByteString.EMPTY);
     }
 
     @Test
@@ -363,20 +371,6 @@ class CloseDetectorTest {
         connection.stallLoop(LoopMonitor.MIN_PAUSE_MS);
 
         assertThat(output + streamWritesAndReadReplies(100)).startsWith(OK.repeat(130));
-    }
-
-    /** The router has no memory to read the input before the half-close, and the socket accepts the probe. */
-    @Test
-    void backlogIsNotConfirmedWhileAHalfCloseWaitsBehindIt() {
-        preventReadingAhead();
-        connection.exchangeBytes("PING\n" + PIPELINE.repeat(20));
-
-        connection.runLoop(PROOF_MS);
-        int confirmedCount = keyspace.getPendingCount();
-        assertThat(connection.channel.config().isAutoRead()).isFalse();
-        connection.sendLastBytes(PIPELINE);
-
-        KnownBugs.expectFailure("wire-2", () -> assertThat(confirmedCount).isZero());
     }
 
     @Test

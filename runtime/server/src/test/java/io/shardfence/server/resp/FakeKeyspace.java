@@ -4,13 +4,18 @@ import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
 import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
+import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.Caller;
+import io.shardfence.routing.KeyTransaction;
 import io.shardfence.routing.QueryResult;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +50,7 @@ final class FakeKeyspace implements Keyspace {
 
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
+    private final Map<ByteString, Long> writeCounts = new HashMap<>();
     private final Random random;
     private long lastSequence;
 
@@ -62,8 +68,11 @@ final class FakeKeyspace implements Keyspace {
             Consumer<DataResult> callback) {
         long sequence = ++lastSequence;
         Runnable operation = () -> {
-            DataResult result = applyOperation(kind, key, value, sequence);
-            callback.accept(result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
+            DataResult result = kind == OperationKind.OPERATION_KIND_TRANSACTION
+                    ? applyTransaction(key, Protos.parseAliased(Transaction.parser(), value), maxValueBytes, sequence)
+                    : applyOperation(kind, key, value, sequence);
+            callback.accept(
+                    maxValueBytes > 0 && result.value().size() > maxValueBytes ? DataResult.NO_REPLY_SPACE : result);
         };
         if (contendedKeys.contains(key.toStringUtf8())) {
             caller.runAfterProof(() -> pending.add(operation));
@@ -128,10 +137,31 @@ final class FakeKeyspace implements Keyspace {
         pending.remove(random.nextInt(pending.size())).run();
     }
 
+    private DataResult applyTransaction(ByteString key, Transaction transaction, int maxValueBytes, long sequence) {
+        if (transaction.hasWatchTime() && transaction.getWatchTime() != writeCounts.getOrDefault(key, 0L)) {
+            return KeyTransaction.WATCH_FAILED;
+        }
+        OperationKind readKind =
+                transaction.getReturnsValue() ? OperationKind.OPERATION_KIND_GET : OperationKind.OPERATION_KIND_EXISTS;
+        DataResult previous = applyOperation(readKind, key, ByteString.EMPTY, sequence);
+        if (previous.value().size() <= maxValueBytes) {
+            transaction.getStepsList().forEach(step -> applyOperation(step.getKind(), key, step.getValue(), sequence));
+        }
+        return previous;
+    }
+
     private DataResult applyOperation(OperationKind kind, ByteString key, ByteString value, long sequence) {
         Status failure = failingKeys.get(key.toStringUtf8());
         if (failure != null) {
             return new DataResult(failure, ByteString.EMPTY, "injected");
+        }
+        if (kind == OperationKind.OPERATION_KIND_WATCH) {
+            byte[] time = ByteBuffer.allocate(Long.BYTES)
+                    .putLong(writeCounts.getOrDefault(key, 0L))
+                    .array();
+            return new DataResult(Status.OK, ByteString.copyFrom(time), "");
+        } else if (!Transactions.isRead(kind)) {
+            writeCounts.merge(key, 1L, Long::sum);
         }
         if (kind == OperationKind.OPERATION_KIND_SET && latestSets.merge(key, sequence, Math::max) > sequence) {
             return new DataResult(Status.OK, ByteString.EMPTY, "");

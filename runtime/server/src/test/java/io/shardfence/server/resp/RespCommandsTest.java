@@ -80,20 +80,6 @@ class RespCommandsTest {
     }
 
     @Test
-    void pipelinedTransactionRunsNothing() {
-        assertThat(connection.exchangeBytes("MULTI\nSET a 1\nEXEC\nGET a\n"))
-                .matches("\\+OK\r\n-ERR [^\r\n]+\r\n-EXECABORT [^\r\n]+\r\n\\$-1\r\n");
-    }
-
-    @Test
-    void transactionInSeparatePacketsRunsNothing() {
-        connection.runCommand("MULTI");
-        assertThat(connection.runCommand("SET", "a", "1")).startsWith("-ERR transactions are not supported");
-        assertThat(connection.runCommand("DISCARD")).isEqualTo("+OK\r\n");
-        assertThat(connection.runCommand("GET", "a")).isEqualTo("$-1\r\n");
-    }
-
-    @Test
     void unavailableRowIsAnErrorAndNeverNull() {
         connection.keyspace.failingKeys.put("down", Status.UNAVAILABLE);
 

@@ -15,6 +15,7 @@ public final class DataWorkload {
     private static final int MAX_PENDING_OPERATIONS = 24;
     private static final int MAX_BURST_LENGTH = 4;
     private static final double SCAN_PROBABILITY = 0.02;
+    private static final double TRANSACTION_PROBABILITY = 0.25;
     private static final double RESTART_PROBABILITY = 0.005;
     private static final List<OperationType> REGISTER_TYPES =
             List.of(OperationType.SET, OperationType.SET, OperationType.GET);
@@ -35,6 +36,7 @@ public final class DataWorkload {
     private final double triggerProbability;
     private final int resendingKey;
     private final ResendingClient resendingClient;
+    private final TransactionWorkload transactions;
     private long meanIntervalUs;
     private boolean stopped;
 
@@ -55,6 +57,7 @@ public final class DataWorkload {
         }
         resendingKey = recorder.getKeys().getKeyCount() - 1;
         resendingClient = new ResendingClient(cluster, recorder, resendingKey, meanIntervalUs);
+        transactions = new TransactionWorkload(recorder, random, () -> stopped);
         triggers.addListener((trigger, node, moveId) -> triggerBurst(moveId));
         runNextOperation();
     }
@@ -103,12 +106,13 @@ public final class DataWorkload {
         } else if (client.client().getPendingCount() < MAX_PENDING_OPERATIONS) {
             // Odd keys are plain registers, whose every lost or repeated write is visible to a later read.
             OperationType type = Draws.pickOne(random, key % 2 == 1 ? REGISTER_TYPES : ALL_TYPES);
-            recorder.executeOperation(
-                    client,
-                    key == resendingKey ? OperationType.GET : type,
-                    key,
-                    Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000),
-                    result -> {});
+            int timeoutMs = Draws.pickInt(random, 20, 500, 5_000, 5_000, 30_000);
+            if (key % 2 == 0 && key != resendingKey && Draws.drawChance(random, TRANSACTION_PROBABILITY)) {
+                transactions.startTransaction(client, key, timeoutMs);
+            } else {
+                recorder.executeOperation(
+                        client, key == resendingKey ? OperationType.GET : type, key, timeoutMs, result -> {});
+            }
         }
     }
 }

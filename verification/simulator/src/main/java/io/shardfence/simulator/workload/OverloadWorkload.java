@@ -3,6 +3,7 @@ package io.shardfence.simulator.workload;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.routing.Caller;
 import io.shardfence.simulator.cluster.SimulatedClient;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.Violation;
@@ -68,12 +69,20 @@ public final class OverloadWorkload {
                 client.client().execute(kind, key, ByteString.EMPTY, TIMEOUT_MS, this::onResult);
             }
             pendingCount++;
-            client.client().readValue(recordedKey, 1, TIMEOUT_MS, result -> {
-                pendingCount--;
-                if (result.value().size() > 1) {
-                    throw new Violation("Overload", "a read with a limit of 1 byte got " + result);
-                }
-            });
+            client.client()
+                    .executeWithReplyLimit(
+                            new Caller(),
+                            OperationKind.OPERATION_KIND_GET,
+                            recordedKey,
+                            ByteString.EMPTY,
+                            1,
+                            TIMEOUT_MS,
+                            result -> {
+                                pendingCount--;
+                                if (result.value().size() > 1) {
+                                    throw new Violation("Overload", "a read with a limit of 1 byte got " + result);
+                                }
+                            });
             // After the limit of pending operations has been reached, a full queue sheds at once.
             client.process().schedule(TIMEOUT_MS / 2, () -> {
                 pendingCount++;

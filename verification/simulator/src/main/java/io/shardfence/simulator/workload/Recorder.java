@@ -72,6 +72,10 @@ public final class Recorder {
         return List.copyOf(resolvedCommands);
     }
 
+    long createValueId() {
+        return ++lastId;
+    }
+
     /** Returns the value that the next operation writes, if it is a SET. */
     ByteString getNextValue() {
         return KeySpace.encodeValue(lastId + 1);
@@ -91,7 +95,7 @@ public final class Recorder {
             long timeoutMs,
             Consumer<DataResult> callback) {
         OperationKind kind = Observations.toOperationKind(type);
-        long valueId = ++lastId;
+        long valueId = createValueId();
         ByteString value = type.isSet() ? KeySpace.encodeValue(valueId) : ByteString.EMPTY;
         int index = history.getOperations().recordInvocation(type, key, valueId, readClockNs());
         if (type == OperationType.SET) {
