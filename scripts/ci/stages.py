@@ -34,11 +34,11 @@ DEMANDS = {
     "verification/simulator": Demand(0.19, slots_per_job=1),
     "verification/model": Demand(0.13),
     "archive": Demand(),
+    "lint": Demand(0.07, slots_per_job=1),
     "regressions": Demand(0.13, slots_per_job=1),
     "runtime/storage": Demand(0.07, slots_per_job=1),
     "core/coordinator": Demand(0.07, slots_per_job=1),
     "core/raft": Demand(0.07, slots_per_job=1),
-    "lint": Demand(0.13, slots_per_job=1),
 }
 
 
