@@ -89,6 +89,7 @@ enum Bounds {
     LOST_ENTRIES(ROLLBACK, "losesEntries = true"),
     WITNESSED_ROLLBACK(Specification.WITNESSES, "grows = false"),
     WITNESSED_GROWTH(Specification.WITNESSES, "grows = true"),
+    ROLLING_UPGRADE(Specification.UPGRADE, "losesFinalization = true"),
     LOST_TOPOLOGIES(Specification.TOPOLOGIES, "maxDecisions = 3"),
     JOINER_AFTER_RESTORE(Specification.JOINERS, "restoresServers = true"),
     JOINER_AFTER_ROLLBACK(Specification.JOINERS, "restoresServers = false"),

@@ -51,6 +51,8 @@ enum Goal {
     LOST_TERM_IS_PASSED(Bounds.LOST_ENTRIES, "LostTermIsPassed"),
     SUSPENDED_ID_IS_ASSIGNED_AGAIN(Bounds.JOINER_AFTER_RESTORE, "SuspendedIdIsAssignedAgain"),
     DISCARDED_ID_IS_ADMITTED_AGAIN(Bounds.LATER_COORDINATOR, "DiscardedIdIsAdmittedAgain"),
+    BOTH_BEHAVIOURS_ARE_APPLIED(Bounds.ROLLING_UPGRADE, "BothBehavioursAreApplied"),
+    ROLLED_BACK_NODE_HALTS(Bounds.ROLLING_UPGRADE, "RolledBackNodeHalts"),
     LOST_VERSION_IS_PASSED(Bounds.LOST_TOPOLOGIES, "LostVersionIsPassed"),
     LATE_REPLICA_IS_REBUILT(Bounds.RESTORED_VOLUMES, "LateReplicaIsRebuilt"),
     TRUSTED_REPLICA_YIELDS(Bounds.TRUSTED_VOLUMES, "TrustedReplicaYields"),

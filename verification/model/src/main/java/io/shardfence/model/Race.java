@@ -287,6 +287,27 @@ public enum Race implements KnownRace {
             "A second coordinator votes before the servers know it."),
     UNSAVED_ANNOUNCEMENT(
             Bounds.FOUR_WITNESSES, "GrownGroupHasNoSoleVoter", "A server names a coordinator that is not on its disk."),
+    NODE_VERSION_GATES_ENTRIES(
+            Bounds.ROLLING_UPGRADE,
+            "ReplicasAgreeAcrossBuilds",
+            "A replica switches when its node learns the cluster version."),
+    OLD_BUILD_IGNORES_VERSION(
+            Bounds.ROLLING_UPGRADE, "ReplicasAgreeAcrossBuilds", "A build ignores a cluster version that it lacks."),
+    FORMAT_RISES_AT_START(
+            Bounds.ROLLING_UPGRADE,
+            "RollbackPrecedesFinalization",
+            "A new build raises the directory's format when it starts."),
+    FORMAT_IS_NOT_RAISED(
+            Bounds.ROLLING_UPGRADE,
+            "OldBuildReadsOldFormats",
+            "A node uses a new version without raising the directory's format."),
+    CONNECTION_OUTLIVES_SWITCH(
+            Bounds.ROLLING_UPGRADE,
+            "OldBuildGetsOldMessages",
+            "A node keeps its connections with builds that lack its version."),
+    SILENT_NODE_COUNTS(Bounds.ROLLING_UPGRADE, "OnlyRolledBackNodeHalts", "A finalization ignores silent nodes."),
+    DIRECTIVE_LOWERS_VERSION(
+            Bounds.ROLLING_UPGRADE, "ShardVersionNeverFalls", "A shard takes the cluster version of each directive."),
     RESTARTED_PEER_WINS(
             Bounds.TRUSTED_VOLUMES,
             "ServedEntrySurvives",

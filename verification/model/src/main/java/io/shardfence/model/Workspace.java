@@ -38,6 +38,7 @@ final class Workspace implements AutoCloseable {
             "branches.pml",
             "shard.pml",
             "state.pml",
+            "upgrade.pml",
             "trace.pml");
 
     private final Path root;
