@@ -38,7 +38,7 @@ public final class NodeCommand extends CommandGroup {
         @Override
         protected int runCommand(AdminClient admin) {
             List<NodeSummary> nodes = admin.getShards().getNodesList();
-            Table table = new Table("NAME", "ROLE", "STATE", "REPLICAS", "ROWS", "DISK", "FULL");
+            Table table = new Table("NAME", "ROLE", "STATE", "REPLICAS", "ROWS", "DISK", "FULL", "VERSION");
             for (NodeSummary node : nodes) {
                 table.addRow(
                         node.getName(),
@@ -49,7 +49,8 @@ public final class NodeCommand extends CommandGroup {
                         node.getRole() == NodeRole.NODE_ROLE_SERVER ? node.getReplicaCount() : "-",
                         node.hasDiskCapacityBytes() ? Sizes.formatBytes(node.getRowBytes()) : "-",
                         node.hasDiskCapacityBytes() ? Sizes.formatBytes(node.getDiskCapacityBytes()) : "-",
-                        node.hasDiskUsedPercent() ? node.getDiskUsedPercent() + "%" : "-");
+                        node.hasDiskUsedPercent() ? node.getDiskUsedPercent() + "%" : "-",
+                        node.hasVersion() ? node.getVersion() : "-");
             }
             printResult(Map.of("nodes", nodes), table::toString);
             return ExitCodes.OK;

@@ -50,6 +50,8 @@ import io.shardfence.protocol.wire.TopChunksQuery;
 import io.shardfence.protocol.wire.TopChunksReply;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.TopologyQuery;
+import io.shardfence.protocol.wire.UpgradeQuery;
+import io.shardfence.protocol.wire.UpgradeReply;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -226,6 +228,12 @@ public final class AdminClient implements AutoCloseable {
         return runQuery(AdminRequest.newBuilder()
                         .setCanRestart(CanRestartQuery.newBuilder().setNode(node)))
                 .getCanRestart();
+    }
+
+    /** Returns the cluster version and each node's release. */
+    public UpgradeReply getUpgrade() {
+        return runQuery(AdminRequest.newBuilder().setUpgrade(UpgradeQuery.getDefaultInstance()))
+                .getUpgrade();
     }
 
     public ShardsReply getShards() {

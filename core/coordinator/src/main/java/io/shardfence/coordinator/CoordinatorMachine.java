@@ -17,6 +17,7 @@ import io.shardfence.coordinator.state.CoordinatorRules;
 import io.shardfence.coordinator.state.Membership;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Protos;
+import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.wire.ClusterSpec;
@@ -147,6 +148,8 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
         } else if (initializationTerm != term) {
             ClusterSpec.Builder spec = host.spec().toBuilder();
             spec.getTopologyBuilder().setHistoryId(Histories.drawId(host.env().random()));
+            spec.getTopologyBuilder()
+                    .setClusterVersion(host.env().version().getReport().getMaxVersion());
             CoordinatorAction initialize =
                     CoordinatorAction.newBuilder().setInitialize(spec).build();
             ClusterClock clock = new ClusterClock(host.env().scheduler(), host.rules(), replica, () -> 0);
@@ -158,6 +161,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
 
     private void announceTopology() {
         if (state != null && state.getTopology().getVersion() != topologyVersion) {
+            host.env().version().activateVersion(Topologies.getClusterVersion(state.getTopology()));
             topologyVersion = state.getTopology().getVersion();
             host.reports().setChunkCount(state.getTopology().getChunkCount());
             host.topologyListener().accept(state.getTopology());

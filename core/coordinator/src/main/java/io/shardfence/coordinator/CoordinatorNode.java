@@ -415,6 +415,7 @@ public final class CoordinatorNode implements Endpoint {
                 .addAllUnlistedServers(links.listUnlistedServers())
                 .setLinkedServerCount(links.getLinkedServerCount())
                 .setTopologyVersion(topology.getVersion())
+                .setVersion(env.version().getReport())
                 .addAllWaitingReplicas(raftHost.getWaitingReplicas())
                 .addAllUnmatchedCoordinators(unmatchedCoordinators)
                 .build();

@@ -33,6 +33,10 @@ public final class Topologies {
                 : topology.getHistoryId();
     }
 
+    public static int getClusterVersion(Topology topology) {
+        return VersionRange.decodeVersion(topology.getClusterVersion());
+    }
+
     public static boolean hasFormedShard(Topology topology) {
         return topology.getShardsList().stream()
                 .anyMatch(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING);

@@ -28,7 +28,8 @@ public final class Transactions {
     /** Returns whether a replica can apply the transaction in {@code operation}. */
     public static boolean isValid(Operation operation) {
         try {
-            return Transaction.parseFrom(operation.getValue()).getStepsList().stream()
+            Transaction transaction = Transaction.parseFrom(operation.getValue());
+            return UnknownFields.findField(transaction) == null && transaction.getStepsList().stream()
                     .allMatch(step -> isRowWrite(step.getKind())
                             && step.getKey().equals(operation.getKey())
                             && step.getValue().size() <= Limits.MAX_VALUE_BYTES);

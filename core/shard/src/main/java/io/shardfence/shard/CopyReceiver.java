@@ -129,7 +129,9 @@ final class CopyReceiver implements StagingQueue.Listener {
     private void dispatchRequest(Arrival arrival) {
         CopyRequest request = arrival.request();
         Copy copy = state.getCopies().findById(request.getCopyId());
-        boolean isEarly = copy == null || request.getPrepare().getMoveId() > copy.getMoveId();
+        boolean isEarly = copy == null
+                || request.getPrepare().getMoveId() > copy.getMoveId()
+                || request.getClusterVersion() > state.getClusterVersion();
         boolean canWait = waitingBytes < MAX_WAITING_BYTES;
         if (isEarly && replica.isLeader() && canWait) {
             server.env().tracer().hitProbe(ShardProbe.COPY_REQUEST_BEFORE_DIRECTIVE);

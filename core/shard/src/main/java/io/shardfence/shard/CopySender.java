@@ -580,6 +580,7 @@ final class CopySender {
                 .setDonor(copy.getDirective().getDonor())
                 .setRecipient(getRecipient())
                 .setCopyId(copy.getId())
+                .setClusterVersion(state.getClusterVersion())
                 .setRequestId(server.env().random().nextLong());
         Sent sent = requests.sendRequest(
                 server.directory().guessLeader(getRecipient()), request.build(), complete, release);

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Transactions;
+import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.env.KeyValueStore;
 import io.shardfence.protocol.env.Lane;
@@ -89,6 +90,7 @@ final class OperationHandler {
     void handleOperation(PendingOperation pending) {
         Operation operation = pending.operation();
         if (operation.getKind() == OperationKind.UNRECOGNIZED
+                || UnknownFields.findField(operation) != null
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())
                 || (Transactions.isTransaction(operation) && !Transactions.isValid(operation))) {

@@ -3,6 +3,7 @@ package io.shardfence.shard;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.wire.Result;
+import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import java.util.ArrayDeque;
@@ -19,7 +20,9 @@ final class Proposals {
 
     /** Returns false, and never calls {@code listener}, if the replica does not lead or is handing over. */
     boolean proposeEntry(ShardEntry.Builder entry, Listener listener) {
-        Proposal proposal = new Proposal(entry.build(), listener);
+        // OperationHandler has refused the writes that have unknown fields.
+        ShardEntry known = entry.hasWrites() ? entry.build() : UnknownFields.discardFields(entry.build());
+        Proposal proposal = new Proposal(known, listener);
         return replica.isLeader()
                 && replica.propose(proposal.entry().toByteString(), proposal)
                 && unapplied.add(proposal);

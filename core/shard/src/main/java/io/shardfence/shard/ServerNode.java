@@ -142,6 +142,7 @@ public final class ServerNode implements Endpoint {
         byte[] stored = raftHost.getNodeStore().get(TOPOLOGY_KEY);
         if (stored != null) {
             server.directory().setTopology(Protos.parse(Topology.parser(), stored));
+            server.env().version().activateVersion(Topologies.getClusterVersion(getTopology()));
         }
         history.joinHistoryOf(getTopology());
         savedCoordinators = Topologies.listCoordinators(getTopology());
@@ -429,6 +430,7 @@ public final class ServerNode implements Endpoint {
         }
         Topology topology = heartbeat.getTopology();
         history.joinHistory(heartbeat.getHistory());
+        server.env().version().activateVersion(Topologies.getClusterVersion(topology));
         server.directory().setTopology(topology);
         raftHost.getNodeStore().put(TOPOLOGY_KEY, topology.toByteArray());
         publishTopology();
@@ -556,6 +558,7 @@ public final class ServerNode implements Endpoint {
                 .setJoinId(getTopology().getJoinIdsOrDefault(server.env().nodeId(), 0))
                 .addAllSavedCoordinators(savedCoordinators)
                 .setLegacyPlacement(server.directory().getLegacyPlacement())
+                .setVersion(server.env().version().getReport())
                 .setDisk(describeDisk())
                 .setTransferLimit(transferControl.describeLimit())
                 .addAllWaitingReplicas(raftHost.getWaitingReplicas())

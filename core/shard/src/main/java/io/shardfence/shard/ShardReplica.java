@@ -208,6 +208,8 @@ final class ShardReplica implements StateMachine {
     }
 
     void onDirective(Directive directive) {
+        // A build that lacks the version would log the directive without the fields that it does not know.
+        server.env().version().activateVersion(directive.getClusterVersion());
         if (!replica.isLeader()) {
             return;
         }

@@ -30,6 +30,8 @@ public final class AdminRoutes {
             createRoute("POST", "/v1/restore/abandon", "command.abandon_restore", "id", "version", "mode"),
             createRoute("POST", "/v1/backups/{backup}/record", "command.record_backup", "id", "event"),
             createRoute("POST", "/v1/scrub", "command.start_scrub", "id"),
+            createRoute("POST", "/v1/upgrade/finalize", "command.finalize_upgrade", "id"),
+            createRoute("GET", "/v1/upgrade", "upgrade"),
             createRoute("POST", "/v1/step-down", "step_down"),
             createRoute("POST", "/v1/plan", "plan.reshard", "range", "to"),
             createRoute("POST", "/v1/plan", "plan.drain", "shard"),

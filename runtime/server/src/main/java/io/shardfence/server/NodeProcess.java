@@ -13,6 +13,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.LogStore;
 import io.shardfence.protocol.env.OutdatedStateException;
 import io.shardfence.protocol.env.StateStore;
+import io.shardfence.protocol.env.UnsupportedVersionException;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.Topology;
@@ -20,6 +21,7 @@ import io.shardfence.raft.RaftOptions;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.server.http.HttpServer;
 import io.shardfence.server.migration.Migration;
+import io.shardfence.server.migration.ProcessVersion;
 import io.shardfence.server.node.Listener;
 import io.shardfence.server.node.ListenerSecurity;
 import io.shardfence.server.node.NodeContext;
@@ -196,7 +198,9 @@ public final class NodeProcess {
             LogStore logStore,
             StateStore stateStore,
             @Nullable ListenerSecurity security) {
-        Environment env = runtime.getEnvironment();
+        Environment env = runtime.getEnvironment()
+                .withVersion(ProcessVersion.createVersion(
+                        directory, runtime.getEnvironment().network()));
         ClusterSpec spec = file.toSpec();
         DamagedStoreFiles replacement = Objects.requireNonNull(storeReplacement);
         GroupSizeFile groupSize = Objects.requireNonNull(groupSizeFile);
@@ -319,6 +323,7 @@ public final class NodeProcess {
             if (failure instanceof StorageException
                     || failure instanceof DamagedKeysException
                     || failure instanceof ConfigException
+                    || failure instanceof UnsupportedVersionException
                     || failure instanceof UncheckedIOException) {
                 LOG.error("{} stops: {}", node.name(), failure.getMessage());
             } else {

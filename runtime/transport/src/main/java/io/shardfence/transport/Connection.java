@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Scheduler;
 import io.shardfence.protocol.wire.Envelope;
@@ -36,6 +37,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private HistoryStatus peerStatus = HistoryStatus.getDefaultInstance();
     /** Whether this side has sent a hello after which envelopes may follow. */
     private boolean maySendFrames;
+
+    /** Null until the hello of a node has arrived. */
+    private @Nullable VersionRange nodeVersions;
 
     private boolean established;
     private boolean closed;
@@ -68,6 +72,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     boolean isInbound() {
         return dialedId == 0;
+    }
+
+    void closeIfIncompatible(VersionCheck check) {
+        if ((nodeVersions != null || !isInbound()) && !check.keepsConnection(nodeVersions)) {
+            close();
+        }
     }
 
     boolean isEstablished() {
@@ -194,6 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void completeHandshake(Hello hello) throws IOException {
+        nodeVersions = hello.sourceId() > 0 ? hello.supportedVersions() : null;
         if (isInbound() && hello.sourceId() == 0 && network.getAdmission().isPending()) {
             pendingInput = new ArrayList<>();
             answerClientAfterAdmission(hello);

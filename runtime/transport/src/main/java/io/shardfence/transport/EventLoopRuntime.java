@@ -10,6 +10,7 @@ import io.shardfence.config.NodeEntry;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Network;
+import io.shardfence.protocol.env.NodeVersion;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.NodeInfo;
 import java.security.SecureRandom;
@@ -81,7 +82,8 @@ public final class EventLoopRuntime implements Executor, AutoCloseable {
                 allLanes,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 Tracer.NONE,
-                laneRouter);
+                laneRouter,
+                NodeVersion.createDefault());
     }
 
     /** Creates the runtime of a process that is not a node. It knows the addresses in {@code file}. */

@@ -3,6 +3,7 @@ package io.shardfence.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.HelloFields;
 import io.shardfence.protocol.wire.HelloFields.Kind;
@@ -13,7 +14,9 @@ import java.util.List;
 
 /** The first frame in each direction of a connection. A client's node id is 0. */
 record Hello(int version, String clusterId, Lane lane, int sourceId, int targetId, HelloFields fields) {
+    /** The layout of this frame. A later cluster version leaves it as it is, and announces itself in {@code fields}. */
     static final int VERSION = 8;
+
     static final int MAX_BYTES = 512;
 
     private static final int MAGIC = 0x53464e43; // "SFNC"
@@ -37,6 +40,18 @@ record Hello(int version, String clusterId, Lane lane, int sourceId, int targetI
 
     HistoryStatus historyStatus() {
         return fields.getHistoryStatus();
+    }
+
+    VersionRange supportedVersions() {
+        return new VersionRange(
+                VersionRange.decodeVersion(fields.getMinVersion()), VersionRange.decodeVersion(fields.getMaxVersion()));
+    }
+
+    Hello withClusterVersions(VersionRange supported, int activeVersion) {
+        return withFields(fields.toBuilder()
+                .setMinVersion(supported.min())
+                .setMaxVersion(supported.max())
+                .setActiveVersion(activeVersion));
     }
 
     Hello withVersion(int otherVersion) {

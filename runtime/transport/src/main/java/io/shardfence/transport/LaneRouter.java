@@ -1,6 +1,7 @@
 package io.shardfence.transport;
 
 import io.netty.channel.Channel;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
@@ -40,6 +41,12 @@ final class LaneRouter implements Network, TransferThread {
     public void setNodes(List<NodeInfo> nodes) {
         mainNetwork.setNodes(nodes);
         tableNetwork.execute(() -> tableNetwork.setNodes(nodes));
+    }
+
+    @Override
+    public void setVersions(VersionRange supported, int activeVersion) {
+        mainNetwork.setVersions(supported, activeVersion);
+        tableNetwork.execute(() -> tableNetwork.setVersions(supported, activeVersion));
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.shardfence.config.ConfigException;
 import io.shardfence.config.PieceArrays;
 import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
@@ -73,6 +74,7 @@ final class PeerNetwork implements Network {
     private final TurnQueue clientTurns;
     private final Set<Connection> connections = new HashSet<>();
     private HistoryStatus historyStatus = HistoryStatus.getDefaultInstance();
+    private VersionCheck versionCheck = new VersionCheck(VersionRange.SUPPORTED, 0);
     private int lastClientId;
     private long totalQueuedBytes;
 
@@ -143,6 +145,12 @@ final class PeerNetwork implements Network {
                 getNodeLink(changedId, lane).close();
             }
         }
+    }
+
+    @Override
+    public void setVersions(VersionRange supported, int activeVersion) {
+        versionCheck = new VersionCheck(supported, activeVersion);
+        List.copyOf(connections).forEach(connection -> connection.closeIfIncompatible(versionCheck));
     }
 
     @Override
@@ -265,7 +273,10 @@ final class PeerNetwork implements Network {
     }
 
     Hello createHello(Lane lane, int targetId) {
-        return new Hello(clusterId, lane, nodeId, targetId).withProcess(process).withHistoryStatus(historyStatus);
+        return new Hello(clusterId, lane, nodeId, targetId)
+                .withProcess(process)
+                .withHistoryStatus(historyStatus)
+                .withClusterVersions(versionCheck.supported(), versionCheck.activeVersion());
     }
 
     ProcessArbiter getArbiter(int peer) {
@@ -307,6 +318,9 @@ final class PeerNetwork implements Network {
         if (tls != null && hello.sourceId() > 0 && !TlsContexts.hasNodeCertificate(channel)) {
             throw new ProtocolException("it claims node id " + hello.sourceId() + " without the node certificate");
         }
+        if (nodeId > 0 && hello.sourceId() > 0) {
+            versionCheck.checkNode(hello);
+        }
     }
 
     /** Returns why the client that sent {@code hello} is not served, or null if it is. */
@@ -317,6 +331,10 @@ final class PeerNetwork implements Network {
                     ResultCode.RESULT_CODE_INVALID,
                     "the client's protocol version is " + hello.version() + ", but the node's is " + Hello.VERSION
                             + "; use the client library of the cluster's release");
+        }
+        String versionRefusal = versionCheck.findClientRefusal(hello);
+        if (versionRefusal != null) {
+            return new ClientRefusal(ResultCode.RESULT_CODE_INVALID, versionRefusal);
         }
         boolean isFull = clientLinks.size() >= MAX_CLIENT_CONNECTIONS;
         if (isFull || !sockets.admitClient(channel)) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RefusalTest extends PeerFixture {
@@ -52,6 +53,50 @@ class RefusalTest extends PeerFixture {
 
         assertThat(takeEvent(sender.disconnects)).isEqualTo(1);
         assertRefused(sender, receiver, REQUEST);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CONTROL", "TABLE"})
+    void nodeOfThePreviousReleaseIsRefusedOnceTheNextVersionIsActive(Lane lane) throws Exception {
+        ClusterFile file = createCluster("a", false);
+        TestPeer receiver = startPeer(file, 1);
+        receiver.setVersions(8, 9, 8);
+        TestPeer sender = startSender(file, 2, receiver);
+        sender.setVersions(8, 8, 8);
+        sender.send(1, lane, REQUEST);
+        takeEvent(receiver.deliveries);
+
+        receiver.setVersions(8, 9, 9);
+
+        assertThat(takeEvent(sender.disconnects)).isEqualTo(1);
+        assertRefused(sender, receiver, REQUEST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 11, 0", "9, 10, 0", "9, 10, 9"})
+    void nodeThatLacksTheActiveVersionIsRefused(int minVersion, int maxVersion, int activeVersion) throws Exception {
+        ClusterFile file = createCluster("a", false);
+        TestPeer receiver = startPeer(file, 1);
+        receiver.setVersions(8, 9, 8);
+        TestPeer sender = startSender(file, 2, receiver);
+        sender.setVersions(minVersion, maxVersion, activeVersion);
+
+        assertRefused(sender, receiver, REQUEST);
+    }
+
+    @Test
+    void clientNeedsAnOverlappingRangeButNotTheActiveVersion() throws Exception {
+        ClusterFile file = createCluster("a", false);
+        TestPeer receiver = startPeer(file, 1);
+        receiver.setVersions(8, 9, 9);
+        TestPeer previousClient = startSender(file, 0, receiver);
+        previousClient.setVersions(8, 8, 0);
+        previousClient.send(1, Lane.CONTROL, REQUEST);
+        takeEvent(receiver.deliveries);
+
+        TestPeer laterClient = startSender(file, 0, receiver);
+        laterClient.setVersions(10, 11, 0);
+        assertRefused(laterClient, receiver, REQUEST);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.TransferThread;
@@ -64,6 +65,13 @@ final class TestPeer implements Endpoint, AutoCloseable {
 
     void setNode(NodeInfo node) {
         runtime.execute(() -> runtime.getEnvironment().network().setNodes(List.of(node)));
+    }
+
+    void setVersions(int minVersion, int maxVersion, int activeVersion) {
+        runtime.callOnEventLoop(() -> {
+            runtime.getEnvironment().network().setVersions(new VersionRange(minVersion, maxVersion), activeVersion);
+            return activeVersion;
+        });
     }
 
     void setHistory(long historyId, boolean verified) {

@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.DailyWindows;
 import io.shardfence.protocol.wire.DrainCommand;
 import io.shardfence.protocol.wire.EndRestoreCommand;
+import io.shardfence.protocol.wire.FinalizeUpgradeCommand;
 import io.shardfence.protocol.wire.MaintenanceCommand;
 import io.shardfence.protocol.wire.ReshardCommand;
 import io.shardfence.protocol.wire.Settings;
@@ -126,6 +127,13 @@ public final class Commands {
     public static Command createScheduleUpdate(String id, String... windows) {
         return createSettingsUpdate(
                 id, Settings.newBuilder().setSchedule(DailyWindows.newBuilder().addAllWindows(List.of(windows))));
+    }
+
+    public static Command createUpgradeFinalization(String id) {
+        return Command.newBuilder()
+                .setId(id)
+                .setFinalizeUpgrade(FinalizeUpgradeCommand.getDefaultInstance())
+                .build();
     }
 
     public static Command createMaintenance(String id, String node, long durationMs) {

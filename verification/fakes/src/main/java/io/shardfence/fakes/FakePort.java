@@ -6,6 +6,7 @@ import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.Tracer;
+import io.shardfence.protocol.env.UnsupportedVersionException;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -44,7 +45,8 @@ public final class FakePort implements Network {
                 this,
                 env.random(),
                 tracer,
-                new FakeTransferThread(process, env, transferEndpoints::add));
+                new FakeTransferThread(process, env, transferEndpoints::add),
+                env.version());
     }
 
     public FakeProcess getProcess() {
@@ -107,8 +109,12 @@ public final class FakePort implements Network {
     private void deliverMessage(int sender, Envelope message) {
         process.recordMessage(message.getSerializedSize());
         List<Endpoint> receivers = message.hasTransfer() ? transferEndpoints : endpoints;
-        for (int index = 0; index < receivers.size(); index++) {
-            receivers.get(index).onMessage(sender, message);
+        try {
+            for (int index = 0; index < receivers.size(); index++) {
+                receivers.get(index).onMessage(sender, message);
+            }
+        } catch (UnsupportedVersionException e) {
+            process.crash();
         }
     }
 

@@ -1,6 +1,8 @@
 package io.shardfence.fakes;
 
 import io.shardfence.protocol.env.Scheduler;
+import io.shardfence.protocol.env.UnsupportedVersionException;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -140,18 +142,20 @@ public final class FakeScheduler implements Scheduler {
             if (event.process == null || event.process.admitEvent(event)) {
                 eventCount++;
                 addToTraceHash(nowUs ^ (event.sequence << 32));
-                runTask(task);
+                runTask(task, event.process);
                 return true;
             }
         }
         return false;
     }
 
-    private static void runTask(Runnable task) {
+    private static void runTask(Runnable task, @Nullable FakeProcess process) {
         try {
             task.run();
         } catch (DiskFailureException expected) {
             // The store has crashed its process. The exception only unwinds that process's stack.
+        } catch (UnsupportedVersionException e) {
+            Objects.requireNonNull(process).crash();
         }
     }
 

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.context;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.coordinator.state.ActionResult;
+import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.env.DeferredTask;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorEntry;
@@ -30,12 +31,12 @@ public final class Proposer {
 
     public static ByteString encodeEntry(ClusterClock clock, List<CoordinatorAction> actions) {
         long timeUs = clock.getNowUs();
-        return CoordinatorEntry.newBuilder()
+        CoordinatorEntry entry = CoordinatorEntry.newBuilder()
                 .setWallTimeUs(timeUs)
                 .setClockOffsetUs(clock.getMajorityOffsetUs(timeUs))
                 .addAllActions(actions)
-                .build()
-                .toByteString();
+                .build();
+        return UnknownFields.discardFields(entry).toByteString();
     }
 
     public void logTimeIfNeeded() {

@@ -12,6 +12,7 @@ import io.shardfence.coordinator.move.MoveTracker;
 import io.shardfence.coordinator.move.TrackedCopy;
 import io.shardfence.coordinator.placement.NodeRemovals;
 import io.shardfence.coordinator.placement.ReplicaMoveSupervisor;
+import io.shardfence.coordinator.query.UpgradeQueries;
 import io.shardfence.coordinator.state.CommandActions;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Outcomes;
@@ -175,6 +176,11 @@ final class CommandHandler {
                             capacity.findRefusal(action.getBeginJob()).orElse(""))
                     .build();
         }
+        if (command.hasFinalizeUpgrade()) {
+            return action.toBuilder()
+                    .setUpgradeCheck(new UpgradeQueries(context).checkUpgrade())
+                    .build();
+        }
         if (command.hasRecordBackup()) {
             byte[] marker = new byte[Limits.ROW_MARKER_BYTES];
             context.env().random().nextBytes(marker);
@@ -261,7 +267,7 @@ final class CommandHandler {
             case RECORD_BACKUP ->
                 command.getRecordBackup().getEvent() == BackupEvent.BACKUP_EVENT_BEGIN
                         && !context.state().isRolledBack();
-            case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE -> true;
+            case BEGIN_RESTORE, FINISH_RESTORE, ABANDON_RESTORE, FINALIZE_UPGRADE -> true;
             default -> false;
         };
         if (!waits || reply.getOutcome().getStatus() != OutcomeStatus.OUTCOME_STATUS_OK) {

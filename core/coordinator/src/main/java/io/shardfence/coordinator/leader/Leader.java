@@ -238,6 +238,8 @@ public final class Leader implements StateListener {
         Command command = request.getCommand();
         return (request.hasStatus() && !request.getStatus().getBrief())
                 || request.hasShards()
+                || request.hasUpgrade()
+                || command.hasFinalizeUpgrade()
                 || request.hasPlan()
                 || request.hasNodePlan()
                 || command.hasReshard()

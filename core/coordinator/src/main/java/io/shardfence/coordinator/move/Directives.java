@@ -32,6 +32,7 @@ final class Directives {
                 .setRestoreToken(Restores.getToken(context.state().restores.getRecord()))
                 .setServesLoadedRows(context.state().restores.getRecord().getServesLoadedRows())
                 .setScrubRequestCount(context.state().getScrubRequestCount())
+                .setClusterVersion(topology.getClusterVersion())
                 .setChunkCount(topology.getChunkCount())
                 .setInitialChunks(topology.getShards(shard).getInitialChunks());
         if (context.state().backups.getRowVersioning().getVersion() > 0) {

@@ -47,6 +47,7 @@ public record QueryHandler(LeaderContext context, StatusQueries status, JobQueri
                                 ? status.describeBriefStatus().build()
                                 : status.describeStatus());
             case SHARDS -> () -> reply.setShards(status.describeShards());
+            case UPGRADE -> () -> reply.setUpgrade(new UpgradeQueries(context).describeUpgrade());
             case MOVES -> status.listMoves(request.getMoves());
             case JOB -> () -> findJob(request.getJob().getJob());
             case JOBS -> listRecords(request.getJobs(), this::listJobs);

@@ -153,6 +153,9 @@ public record StatusQueries(
                     .setReplicaCount(replicaCounts.get(node.getId())));
             NodeSummary.Builder summary = reply.getNodesBuilder(reply.getNodesCount() - 1);
             describeDisk(summary, node.getId());
+            new UpgradeQueries(context)
+                    .findVersion(node.getId())
+                    .ifPresent(version -> summary.setVersion(version.getRelease()));
             if (ServerStates.isInMaintenance(context, node)) {
                 summary.setMaintenanceEndTimeUs(node.getMaintenanceEndTimeUs());
             }

@@ -87,7 +87,7 @@ final class CommandValidator {
                 checkName("node", command.getMaintenance().getNode());
                 problems.checkRange("duration_ms", command.getMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
             }
-            case START_SCRUB -> {}
+            case START_SCRUB, FINALIZE_UPGRADE -> {}
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);
             case BEGIN_RESTORE -> {

@@ -2,6 +2,7 @@ package io.shardfence.coordinator.request;
 
 import io.shardfence.coordinator.state.OwnershipHistory;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.HistoryQuery;
@@ -46,8 +47,11 @@ final class RequestValidator {
             case ROUTE_PAGE -> checkRoutePage(problems, request.getRoutePage().getChunks());
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");
             case STEP_DOWN -> commands.checkText("caller", request.getStepDown().getCaller());
-            case STATUS, SHARDS, CLUSTER_HEALTH, RULES, TIMELINE, TOPOLOGY -> {}
+            case STATUS, UPGRADE, SHARDS, CLUSTER_HEALTH, RULES, TIMELINE, TOPOLOGY -> {}
         }
+        String unknownField = UnknownFields.findField(request);
+        problems.checkCondition(
+                unknownField == null, "the request has " + unknownField + ", which this version does not know");
         return problems.getFirst();
     }
 

@@ -218,6 +218,7 @@ public final class CommandActions {
             case FINISH_RESTORE -> state.restores.finishRestore(command);
             case ABANDON_RESTORE -> state.restores.abandonRestore(command);
             case RECORD_BACKUP -> state.backups.recordBackup(command.getRecordBackup(), action.getRowMarker());
+            case FINALIZE_UPGRADE -> UpgradeActions.finalizeUpgrade(state, context, action.getUpgradeCheck());
             case START_SCRUB -> state.startScrub();
             case BEGIN_BACKUP_OPERATION ->
                 Outcomes.createOk()

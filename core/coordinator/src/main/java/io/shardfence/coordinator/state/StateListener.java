@@ -20,6 +20,6 @@ public interface StateListener {
     /** The chunk count has doubled, so every earlier chunk index is void. */
     default void onChunksSplit() {}
 
-    /** The settings, the restore token or the count of scrub requests have changed, which every directive carries. */
+    /** The settings, the cluster version, the restore token or the count of scrub requests have changed, which every directive carries. */
     default void onSettingsChanged() {}
 }

@@ -15,12 +15,17 @@ public record Environment(
         Network network,
         RandomGenerator random,
         Tracer tracer,
-        @Nullable TransferThread transferThread) {
+        @Nullable TransferThread transferThread,
+        NodeVersion version) {
     public Environment(int nodeId, Scheduler scheduler, Network network, RandomGenerator random, Tracer tracer) {
-        this(nodeId, scheduler, network, random, tracer, null);
+        this(nodeId, scheduler, network, random, tracer, null, NodeVersion.createDefault());
     }
 
     public Environment withNetwork(Network newNetwork) {
-        return new Environment(nodeId, scheduler, newNetwork, random, tracer, transferThread);
+        return new Environment(nodeId, scheduler, newNetwork, random, tracer, transferThread, version);
+    }
+
+    public Environment withVersion(NodeVersion newVersion) {
+        return new Environment(nodeId, scheduler, network, random, tracer, transferThread, newVersion);
     }
 }

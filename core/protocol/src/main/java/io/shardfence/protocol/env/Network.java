@@ -1,5 +1,6 @@
 package io.shardfence.protocol.env;
 
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;
@@ -23,6 +24,9 @@ public interface Network {
 
     /** Replaces the addresses of the nodes. */
     void setNodes(List<NodeInfo> nodes);
+
+    /** From now on exchanges no message with a node for which {@link VersionRange#isCompatible} is false. */
+    default void setVersions(VersionRange supported, int activeVersion) {}
 
     /**
      * Announces {@code status} to all peers. From now on, a peer of another history exchanges only its handshake with this process.

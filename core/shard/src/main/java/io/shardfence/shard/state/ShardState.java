@@ -3,6 +3,7 @@ package io.shardfence.shard.state;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.TokenRedemptions;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
@@ -65,6 +66,7 @@ public final class ShardState {
         byte[] stored = store.get(StoreKeys.CHECKPOINT);
         ShardCheckpoint checkpoint =
                 stored == null ? ShardCheckpoint.getDefaultInstance() : Protos.parse(ShardCheckpoint.parser(), stored);
+        env.version().activateVersion(checkpoint.getFence().getClusterVersion());
         ownership = new Ownership(shard, store);
         samples = new ChunkSamples(store);
         rows = new RowStore(store, samples, prefetched);
@@ -155,6 +157,11 @@ public final class ShardState {
     /** Returns the last directive applied, without its copies. */
     public Directive getFence() {
         return fence;
+    }
+
+    /** Returns the cluster version with which the next entry is applied. It is the same on every replica at one index. */
+    public int getClusterVersion() {
+        return VersionRange.decodeVersion(fence.getClusterVersion());
     }
 
     public ScrubProgress getScrub() {
@@ -366,7 +373,13 @@ public final class ShardState {
             rowFormat = rowFormat.withChecksumMarkers(
                     ChecksumMarkers.newBuilder().setRequired(directive.hasChecksumMarker()));
         }
-        fence = directive.toBuilder().clearCopies().build();
+        // A coordinator that has lost the finalization of an upgrade sends the earlier version.
+        int clusterVersion = Math.max(fence.getClusterVersion(), directive.getClusterVersion());
+        fence = directive.toBuilder()
+                .clearCopies()
+                .setClusterVersion(clusterVersion)
+                .build();
+        env.version().activateVersion(getClusterVersion());
         mergeRowVersioning(directive.getRowVersioning());
     }
 

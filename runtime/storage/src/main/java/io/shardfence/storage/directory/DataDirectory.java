@@ -5,6 +5,7 @@ import io.shardfence.config.DurableFiles;
 import io.shardfence.config.NodeEntry;
 import io.shardfence.config.StorageMemory;
 import io.shardfence.protocol.Histories;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.HistoryStore;
 import io.shardfence.protocol.wire.ClusterHistory;
 import io.shardfence.storage.StorageException;
@@ -205,9 +206,12 @@ public final class DataDirectory implements HistoryStore, AutoCloseable {
         }
         Properties identity = new Properties();
         identity.load(new StringReader(Files.readString(identityPath)));
-        format = DirectoryFormat.findFormat(identity.getProperty("format_version", ""))
-                .orElse(DirectoryFormat.CURRENT);
-        checkProperty(path, identity, "format_version", format.getVersion());
+        String formatVersion = identity.getProperty("format_version", "");
+        format = DirectoryFormat.findFormat(formatVersion)
+                .orElseThrow(
+                        () -> new StorageException("data directory " + path + " has format_version " + formatVersion
+                                + ", but this release supports cluster version " + VersionRange.SUPPORTED
+                                + "; after `upgrade finalize`, start the node with the later release"));
         checkProperty(path, identity, "cluster_id", file.clusterId());
         checkProperty(path, identity, "node_name", node.name());
         checkProperty(path, identity, "node_id", Integer.toString(node.id()));

@@ -1,5 +1,6 @@
 package io.shardfence.storage.directory;
 
+import io.shardfence.protocol.VersionRange;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -16,7 +17,8 @@ public enum DirectoryFormat {
     VERSION_7("7"),
     VERSION_8("8");
 
-    public static final DirectoryFormat CURRENT = VERSION_8;
+    /** A start creates or migrates to this format. A later one is written only when an upgrade is finalized. */
+    public static final DirectoryFormat CURRENT = forClusterVersion(VersionRange.SUPPORTED.min());
 
     private final String version;
 
@@ -28,6 +30,11 @@ public enum DirectoryFormat {
         return Arrays.stream(values())
                 .filter(format -> format.version.equals(version))
                 .findFirst();
+    }
+
+    /** From 8 on, a format has the number of its cluster version. */
+    public static DirectoryFormat forClusterVersion(int clusterVersion) {
+        return findFormat(String.valueOf(clusterVersion)).orElseThrow();
     }
 
     public String getVersion() {

@@ -1,6 +1,7 @@
 package io.shardfence.simulator.cluster;
 
 import io.shardfence.protocol.Groups;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;
@@ -53,6 +54,7 @@ final class ReplicationMonitor {
     void onShardEntry(SimulatedNode node, int shard, long index, ShardEntry entry, boolean accepted) {
         ShardState state = Objects.requireNonNull(node.findShardState(shard));
         checkCopyFailure(state, entry, accepted);
+        checkClusterVersion(node, state, entry);
         ShardStep step = new ShardStep(entry, accepted, computeStateDigest(state));
         if (checkAgreement(
                 node, shard, index, index, shardSteps.putIfAbsent(index << GROUP_BITS | shard, step), step)) {
@@ -90,6 +92,18 @@ final class ReplicationMonitor {
         }
     }
 
+    private static void checkClusterVersion(SimulatedNode node, ShardState state, ShardEntry entry) {
+        int shardVersion = state.getClusterVersion();
+        int nodeVersion = VersionRange.decodeVersion(node.getVersion().getActiveVersion());
+        if (shardVersion > nodeVersion || entry.getCopy().getClusterVersion() > shardVersion) {
+            throw new Violation(
+                    "VersionIsActive",
+                    node + " with active version " + nodeVersion + " applied " + entry.getActionCase() + " to shard "
+                            + state.getShard() + " with version " + shardVersion + "; the donor's version is "
+                            + entry.getCopy().getClusterVersion());
+        }
+    }
+
     private void checkLeader(SimulatedNode node, int group, long term) {
         int previous = leaders.put(term << GROUP_BITS | group, node.getId());
         if (previous == 0) {
@@ -120,7 +134,7 @@ final class ReplicationMonitor {
     }
 
     private static long computeStateDigest(ShardState state) {
-        long digest = state.getByteCount() * 31 + state.getMapVersion();
+        long digest = (state.getByteCount() * 31 + state.getMapVersion()) * 31 + state.getClusterVersion();
         for (Copy copy : state.getCopies().getAll()) {
             digest += Objects.hash(
                     copy.getId(),

@@ -13,13 +13,17 @@ import io.shardfence.fakes.MessageCost;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.NodeHistory;
+import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.NodeVersion;
+import io.shardfence.protocol.env.UnsupportedVersionException;
 import io.shardfence.protocol.wire.ClusterSpec;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.NodeRole;
 import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.VersionReport;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.RaftOptions;
 import io.shardfence.shard.ServerNode;
@@ -42,6 +46,8 @@ public final class SimulatedNode {
     private long deferDelayUs;
     private long storeWriteCostUs;
     private MessageCost messageCost = MessageCost.NONE;
+    private VersionRange release = VersionRange.SUPPORTED;
+    private NodeVersion version = NodeVersion.createDefault();
     private boolean retired;
     private boolean forcesBootstrap;
 
@@ -66,7 +72,8 @@ public final class SimulatedNode {
         process.setMessageCost(messageCost);
         try {
             startLogic(cluster.getNetwork().connect(getId(), process));
-        } catch (DiskFailureException e) {
+        } catch (DiskFailureException | UnsupportedVersionException e) {
+            process.crash();
             cluster.getTimeline().addLine(() -> this + " refuses to start: " + e.getMessage());
         }
     }
@@ -94,6 +101,16 @@ public final class SimulatedNode {
     public void replaceDisk(FakeDisk replacement) {
         process.crash();
         disk = replacement;
+    }
+
+    /** The next process is of a build that supports {@code versions}. */
+    public void installRelease(VersionRange versions) {
+        release = versions;
+    }
+
+    /** Returns the versions of the latest process. */
+    public VersionReport getVersion() {
+        return version.getReport();
     }
 
     public void setWallClockOffsetUs(long offsetUs) {
@@ -229,7 +246,8 @@ public final class SimulatedNode {
     }
 
     private void startLogic(FakePort port) {
-        Environment env = port.createEnvironment(cluster.createTracer(this));
+        version = new NodeVersion(release.toString(), release, activeVersion -> {});
+        Environment env = port.createEnvironment(cluster.createTracer(this)).withVersion(version);
         disk.setProbeListener(cluster::hitProbe);
         FakeLogStore logStore = new FakeLogStore(disk, process);
         stateStore = new FakeStateStore(disk, process);

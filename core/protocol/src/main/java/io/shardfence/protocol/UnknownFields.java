@@ -1,0 +1,61 @@
+package io.shardfence.protocol;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the fields that a later release has added to a message. Protobuf keeps them, so a leader would otherwise log them, and a
+ * replica of the later release would obey a field that the other replicas ignore.
+ */
+public final class UnknownFields {
+    private UnknownFields() {}
+
+    /** Returns a description of the first unknown field in {@code message} or in any nested message, or null. */
+    public static @Nullable String findField(Message message) {
+        if (!message.getUnknownFields().isEmpty()) {
+            return "field "
+                    + message.getUnknownFields().asMap().keySet().iterator().next() + " of "
+                    + message.getDescriptorForType().getName();
+        }
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            for (Object nested : listNestedMessages(message, field)) {
+                String description = findField((Message) nested);
+                if (description != null) {
+                    return description;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns {@code message} without its unknown fields, or the same instance if it has none. */
+    @SuppressWarnings("unchecked") // A message's builder builds the same type.
+    public static <T extends Message> T discardFields(T message) {
+        if (findField(message) == null) {
+            return message;
+        }
+        Message.Builder builder = message.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            List<Message> nested = listNestedMessages(message, field).stream()
+                    .map(each -> discardFields((Message) each))
+                    .toList();
+            if (!nested.isEmpty()) {
+                builder.setField(field, field.isRepeated() ? nested : nested.get(0));
+            }
+        }
+        return (T) builder.build();
+    }
+
+    private static List<?> listNestedMessages(Message message, FieldDescriptor field) {
+        if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+            return List.of();
+        }
+        if (field.isRepeated()) {
+            return (List<?>) message.getField(field);
+        }
+        return message.hasField(field) ? List.of(message.getField(field)) : List.of();
+    }
+}
