@@ -34,13 +34,13 @@ public final class StartupTraining {
     private static final String BACKUP_PLACEHOLDER = "BACKUP";
     private static final List<String> COMMANDS = List.of(
             "stop",
+            "start",
             "stop --json",
             "status",
             "status --json",
             "reshard --id job --range 0%..50% --to 1",
             "jobs",
             "abort job",
-            "start",
             "start --all",
             "step-down",
             "moves",

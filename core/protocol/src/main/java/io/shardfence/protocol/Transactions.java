@@ -29,10 +29,11 @@ public final class Transactions {
     public static boolean isValid(Operation operation) {
         try {
             Transaction transaction = Transaction.parseFrom(operation.getValue());
-            return UnknownFields.findField(transaction) == null && transaction.getStepsList().stream()
-                    .allMatch(step -> isRowWrite(step.getKind())
-                            && step.getKey().equals(operation.getKey())
-                            && step.getValue().size() <= Limits.MAX_VALUE_BYTES);
+            return UnknownFields.findField(transaction) == null
+                    && transaction.getStepsList().stream()
+                            .allMatch(step -> isRowWrite(step.getKind())
+                                    && step.getKey().equals(operation.getKey())
+                                    && step.getValue().size() <= Limits.MAX_VALUE_BYTES);
         } catch (InvalidProtocolBufferException e) {
             return false;
         }

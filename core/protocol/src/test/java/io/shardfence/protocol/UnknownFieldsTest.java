@@ -1,12 +1,12 @@
 package io.shardfence.protocol;
 
-import io.shardfence.protocol.wire.Transaction;
-import io.shardfence.protocol.wire.Operation;
-import io.shardfence.protocol.wire.OperationKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.shardfence.protocol.wire.Operation;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ShardEntry;
+import io.shardfence.protocol.wire.Transaction;
 import org.junit.jupiter.api.Test;
 
 class UnknownFieldsTest {
@@ -19,11 +19,15 @@ class UnknownFieldsTest {
         Transaction.Builder transaction = Transaction.newBuilder();
         transaction.addStepsBuilder().setKind(OperationKind.OPERATION_KIND_SET);
         Operation.Builder operation = Operation.newBuilder();
-        assertThat(Transactions.isValid(operation.setValue(transaction.build().toByteString()).build())).isTrue();
+        assertThat(Transactions.isValid(
+                        operation.setValue(transaction.build().toByteString()).build()))
+                .isTrue();
 
         transaction.getStepsBuilder(0).setUnknownFields(LATER_FIELD);
 
-        assertThat(Transactions.isValid(operation.setValue(transaction.build().toByteString()).build())).isFalse();
+        assertThat(Transactions.isValid(
+                        operation.setValue(transaction.build().toByteString()).build()))
+                .isFalse();
     }
 
     @Test

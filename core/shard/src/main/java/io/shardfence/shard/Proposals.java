@@ -2,8 +2,8 @@ package io.shardfence.shard;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Protos;
-import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.UnknownFields;
+import io.shardfence.protocol.wire.Result;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import java.util.ArrayDeque;
