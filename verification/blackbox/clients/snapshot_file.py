@@ -1,4 +1,4 @@
-"""Reads version 1 of the snapshot format in docs/snapshots.md. Checksums are left to `verify`."""
+"""Reads version 2 of the snapshot format in docs/snapshots.md. Checksums are left to `verify`."""
 
 import struct
 from collections.abc import Iterator
@@ -19,8 +19,8 @@ def read_string(stream: IO[bytes]) -> str:
 
 def read_blocks(path: Path) -> Iterator[tuple[bytes, bytes]]:
     with path.open("rb") as stream:
-        if read_fields(stream, "8sI") != (b"SFSNAPSH", 1):
-            raise ValueError(f"{path} is not a version 1 snapshot")
+        if read_fields(stream, "8sI") != (b"SFSNAPSH", 2):
+            raise ValueError(f"{path} is not a version 2 snapshot")
         block_type = b""
         while block_type != b"T":
             block_type, length = read_fields(stream, "cI")

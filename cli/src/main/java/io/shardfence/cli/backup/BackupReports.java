@@ -5,6 +5,7 @@ import io.shardfence.api.backup.RowCounter;
 import io.shardfence.backup.repository.Repository;
 import io.shardfence.cli.support.Sizes;
 import io.shardfence.cli.support.Text;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.BackupManifest;
 import io.shardfence.routing.SnapshotSink.Header;
 import java.nio.file.Path;
@@ -19,6 +20,9 @@ final class BackupReports {
         Map<String, Object> tree = createOkTree();
         tree.put("path", path.toString());
         tree.put("cluster_id", header.clusterId());
+        if (header.historyId() != 0) {
+            tree.put("history_id", Histories.formatId(header.historyId()));
+        }
         tree.put("map_version", header.mapVersion());
         tree.put("time_us", header.timeUs());
         tree.put("row_count", rowCount);
@@ -49,6 +53,9 @@ final class BackupReports {
         tree.put("backup", manifest.getBackupId());
         tree.put("time_us", manifest.getTimeUs());
         tree.put("map_version", manifest.getMapVersion());
+        if (manifest.getHistoryId() != 0) {
+            tree.put("history_id", Histories.formatId(manifest.getHistoryId()));
+        }
         tree.put("incremental", manifest.getLayersCount() > 1);
         tree.put("uploaded_row_count", manifest.getUploadedRowCount());
         tree.put("added_byte_count", manifest.getAddedByteCount());

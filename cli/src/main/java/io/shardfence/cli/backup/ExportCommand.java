@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminClient;
-import io.shardfence.api.backup.ClusterRows;
-import io.shardfence.api.backup.Failures;
-import io.shardfence.api.backup.HistoryCheck;
-import io.shardfence.api.backup.OwnershipCheck;
+import io.shardfence.api.backup.ClusterExport;
+import io.shardfence.api.backup.ClusterExport.Selection;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowSource;
 import io.shardfence.api.data.ShardfenceClient;
@@ -19,9 +17,6 @@ import io.shardfence.cli.support.Text;
 import io.shardfence.coordinator.state.PositionRange;
 import io.shardfence.httpapi.Json;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.wire.AdminRequest;
-import io.shardfence.protocol.wire.Topology;
-import io.shardfence.protocol.wire.TopologyQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -64,9 +59,7 @@ public final class ExportCommand extends ClusterCommand {
             description = "The file to write or replace, or - for standard output.")
     private Path output;
 
-    /** The positions, both inclusive, and within them perhaps only one key. */
-    private record Selection(
-            long firstPosition, long lastPosition, @Nullable ByteString key) {}
+    private List<Integer> silentShards = List.of();
 
     @Override
     public Integer call() throws Exception {
@@ -91,39 +84,10 @@ public final class ExportCommand extends ClusterCommand {
     @Override
     protected int runCommand(AdminClient admin) throws IOException, InterruptedException {
         Selection selection = parseSelection();
-        ByteString key = selection.key();
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            HistoryCheck history = HistoryCheck.beginCheck(client, getTimeout());
-            ClusterRows rows = new ClusterRows(client);
-            return writeRows(writer -> {
-                if (key != null) {
-                    rows.readKeys(List.of(key), writer);
-                } else {
-                    rows.readPositions(selection.firstPosition(), selection.lastPosition(), writer);
-                }
-                history.requireSameHistory(this::printNotice);
-                checkOwnership(client, selection);
-            });
-        }
-    }
-
-    /** Follows the reads, so that it also hears a shard that became available for them. */
-    private void checkOwnership(ShardfenceClient client, Selection selection) throws InterruptedException {
-        AdminRequest request = AdminRequest.newBuilder()
-                .setTopology(TopologyQuery.getDefaultInstance())
-                .build();
-        Topology topology = Failures.awaitResult(
-                        client.sendAdminRequest(request, OwnershipCheck.REPLY_TIMEOUT), "read the topology")
-                .getTopology();
-        // An export works without the coordinators.
-        int shardCount = topology.getShardsCount() > 0
-                ? topology.getShardsCount()
-                : getClusterFile().toSpec().getTopology().getShardsCount();
-        OwnershipCheck check = new OwnershipCheck(shardCount, client::readOwnership);
-        check.requireSingleOwner(selection.firstPosition(), selection.lastPosition(), getTimeout());
-        if (!check.listSilentShards().isEmpty()) {
-            printNotice("warning: the shards " + check.listSilentShards()
-                    + " did not list their chunks, so a second owner of the exported positions cannot be excluded");
+            ClusterExport export =
+                    new ClusterExport(client, getClusterFile().shards().size(), getTimeout());
+            return writeRows(writer -> silentShards = export.readRows(selection, writer));
         }
     }
 
@@ -157,6 +121,11 @@ public final class ExportCommand extends ClusterCommand {
         }
         Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
         tree.put("path", output.toString());
+        tree.put("silent_shards", silentShards);
+        if (!silentShards.isEmpty()) {
+            printNotice("warning: the shards " + silentShards
+                    + " did not list their chunks, so a second owner of the exported positions cannot be excluded");
+        }
         String text = "wrote " + (isStandardOutput ? "standard output" : Text.escapeUnprintable(output.toString()))
                 + ": " + BackupReports.formatCounts(counter);
         if (isStandardOutput) {

@@ -1,7 +1,7 @@
 package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
-import io.shardfence.api.backup.HistoryCheck;
+import io.shardfence.api.backup.EntryCheck;
 import io.shardfence.api.backup.RowCounter;
 import io.shardfence.api.backup.RowFile;
 import io.shardfence.api.backup.RowImporter;
@@ -40,9 +40,9 @@ public final class ImportCommand extends ClusterCommand {
         RowCounter counter = new RowCounter();
         rows.readRows(counter);
         try (ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            HistoryCheck history = HistoryCheck.beginCheck(client, getTimeout());
+            EntryCheck entryCheck = new EntryCheck(client);
             long skippedCount = RowImporter.importRows(client, rows, overwrite);
-            history.requireSameHistory(this::printNotice);
+            entryCheck.run();
             long writtenCount = counter.getRowCount() - skippedCount;
             Map<String, Object> tree = BackupReports.addCounts(BackupReports.createOkTree(), counter);
             tree.put("written_count", writtenCount);

@@ -58,7 +58,7 @@ class RepositoryOptions {
             return backupId != null;
         }
 
-        /** Selects no default among several histories. */
+        /** For a restore or an export. Without {@code --backup}, it refuses a repository with several histories. */
         BackupManifest readManifestForRestore(Repository repository) throws IOException {
             Catalog catalog = new Catalog(repository);
             return catalog.readManifestForRestore(

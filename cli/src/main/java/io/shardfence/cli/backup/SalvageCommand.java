@@ -3,8 +3,8 @@ package io.shardfence.cli.backup;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.FinalCheck;
-import io.shardfence.api.backup.HistoryCheck;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.salvage.CheckedReplicaReader;
 import io.shardfence.api.salvage.OwnedRanges;
 import io.shardfence.api.salvage.Salvage;
 import io.shardfence.api.salvage.Salvage.ReplicaReader;
@@ -72,7 +72,7 @@ public final class SalvageCommand extends ClusterCommand {
     }
 
     private int salvageShard(AdminClient admin, ShardfenceClient client) throws IOException, InterruptedException {
-        HistoryCheck history = HistoryCheck.beginCheck(client, getTimeout());
+
         Topology topology = admin.getCurrentTopology();
         if (shard < 0 || shard >= topology.getShardsCount()) {
             throw new IllegalArgumentException(
@@ -87,12 +87,9 @@ public final class SalvageCommand extends ClusterCommand {
         Salvage salvage;
         try {
             SalvageSources sources = probeReplicas(client, topology);
-            salvage = writeFile(sources, listRanges(admin, status, sources), () -> {
-                history.requireSameHistory(this::printNotice);
-                requireSameMap(admin, status);
-            });
+            salvage = writeFile(sources, listRanges(admin, status, sources), () -> requireSameMap(admin, status));
         } catch (CompletionException e) {
-            throw new IOException("a replica stopped answering, so nothing was saved: " + e.getMessage(), e);
+            throw Failures.createRetryable("cannot read on from a replica, so nothing was saved: " + e.getCause());
         }
         Map<String, Object> tree = new LinkedHashMap<>();
         tree.put("path", output.toString());
@@ -148,7 +145,10 @@ public final class SalvageCommand extends ClusterCommand {
         Map<String, ReplicaReader> readers = new LinkedHashMap<>();
         for (NodeInfo node : topology.getNodesList()) {
             if (info.getReplicasList().contains(node.getId())) {
-                readers.put(node.getName(), request -> client.salvageRows(topology, shard, node.getId(), request));
+                readers.put(
+                        node.getName(),
+                        new CheckedReplicaReader(
+                                request -> client.salvageRows(topology, shard, node.getId(), request)));
             }
         }
         SalvageSources sources = new SalvageSources(readers, info.getTargetReplicasCount());

@@ -1,7 +1,7 @@
 package io.shardfence.cli.backup;
 
 import io.shardfence.api.admin.AdminClient;
-import io.shardfence.api.backup.HistoryCheck;
+import io.shardfence.api.backup.EntryCheck;
 import io.shardfence.api.backup.SnapshotDownload;
 import io.shardfence.api.backup.SnapshotInfo;
 import io.shardfence.api.data.ShardfenceClient;
@@ -32,9 +32,8 @@ public final class SnapshotCommand extends ClusterCommand {
         SnapshotInfo snapshot;
         try (SignalGuard unused = new SignalGuard();
                 ShardfenceClient client = ShardfenceClient.connect(getClusterFile(), getTimeout())) {
-            HistoryCheck history = HistoryCheck.beginCheck(client, getTimeout());
-            snapshot = SnapshotDownload.downloadSnapshot(
-                    client, shard, output, () -> history.requireSameHistory(this::printNotice));
+
+            snapshot = SnapshotDownload.downloadSnapshot(client, shard, output, new EntryCheck(client));
         }
         Map<String, Object> tree =
                 BackupReports.createTree(output, snapshot.header(), snapshot.rowCount(), snapshot.byteCount());

@@ -59,6 +59,8 @@ class BackupAfterRollbackTest {
         TestRows.writeRows(cluster, Map.of("kept", "lost", "added", "lost"));
         JsonNode lostBackup = runBackup();
         assertThat(lostBackup.get("incremental").asBoolean()).isTrue();
+        assertThat(lostBackup.get("history_id").asText())
+                .isEqualTo(cluster.getAdmin().getStatus().getHistoryId());
 
         restoreVolumes(List.of("server-1"));
 

@@ -3,16 +3,19 @@ package io.shardfence.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.Cli;
 import io.shardfence.cli.fixture.TestCluster;
+import io.shardfence.protocol.Positions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -21,11 +24,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The commands begin while the only server is down, so that they still run when the cluster is replaced. */
+/** A full pipe blocks the export, and a dead server the import, so that both still run when the cluster is replaced. */
 @Timeout(600)
 class ReplacedClusterTest {
     private static final LocalClusterOptions OPTIONS = new LocalClusterOptions(
-            1, 1, null, layout -> layout.setShardCount(1).setReplicaCount(1).setChunkCount(4));
+            1, 2, null, layout -> layout.setShardCount(2).setReplicaCount(1).setChunkCount(4));
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(OPTIONS);
@@ -42,22 +45,20 @@ class ReplacedClusterTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void exportAndSnapshotFailAndWriteNoFile(boolean restoresVolumes) throws Exception {
+    void exportAndImportExitWith75(boolean restoresVolumes) throws Exception {
         Path data = cluster.getDirectory().resolve("data");
         cluster.runJson(0, "stop", "--id", "volumes");
         cluster.getLocalCluster().killNodes();
         PathUtils.copyDirectory(data, directory.resolve("volumes"));
         LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
         cluster.runJson(0, "start", "--stop-id", "volumes");
-        TestRows.writeRows(cluster, TestRows.createRows(50));
-        cluster.runJson(0, "stop");
-        cluster.killNode("server-1");
-        Path outputDirectory = Files.createDirectory(directory.resolve("output"));
-        Path executable = Cli.writeExecutable(directory.resolve("bin"));
-        startCommand(executable, outputDirectory, "export");
-        startCommand(executable, outputDirectory, "snapshot", "--shard=0");
-        TestCluster.waitUntil("both have begun their files", () -> countFiles(outputDirectory) == 2);
+        TestRows.writeRows(cluster, TestRows.createRows(10_000));
 
+        Path executable = Cli.writeExecutable(directory.resolve("bin"));
+        Process export = startCommand(executable, "export", "--output=-");
+        assertThat(export.getInputStream().read()).isEqualTo('{');
+        cluster.killNode(cluster.getAdmin().getShards().getShards(1).getLeader());
+        Process importer = startImport(executable);
         signalCommands("STOP");
         cluster.getLocalCluster().killNodes();
         PathUtils.deleteDirectory(data);
@@ -69,21 +70,54 @@ class ReplacedClusterTest {
         LocalCluster.startCluster(cluster.getDirectory(), OPTIONS);
         signalCommands("CONT");
 
-        Process export = processes.get(0);
-        assertThat(new String(export.getInputStream().readAllBytes(), UTF_8))
-                .contains(restoresVolumes ? "restored from volumes" : "created again");
+        export.getInputStream().transferTo(OutputStream.nullOutputStream());
         assertThat(export.waitFor()).isEqualTo(75);
-        assertThat(processes.get(1).waitFor()).isNotZero();
-        assertThat(outputDirectory).isEmptyDirectory();
+        assertThat(importer.waitFor()).isEqualTo(75);
     }
 
-    private void startCommand(Path executable, Path outputDirectory, String... arguments) throws IOException {
+    /** Returns once shard 0 has acknowledged a row, which the second write of its key proves. The last row waits for shard 1. */
+    private Process startImport(Path executable) throws IOException {
+        String key = findKey(0);
+        Path file = Files.write(
+                directory.resolve("rows.jsonl"),
+                List.of(formatRow(key, "first"), formatRow(key, "second"), formatRow(findKey(1), "last")));
+        Process importer = startCommand(executable, "import", file.toString(), "--overwrite");
+        try (ShardfenceClient client = TestRows.connectClient(cluster)) {
+            TestCluster.waitUntil(
+                    "the second write",
+                    () -> client.get(key.getBytes(UTF_8))
+                            .get()
+                            .filter(value -> new String(value, UTF_8).equals("second"))
+                            .isPresent());
+        }
+        return importer;
+    }
+
+    /** Each of the two shards owns one half of the positions. */
+    private static String findKey(int shard) {
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "imported" + index)
+                .filter(key -> Positions.hashKey(key.getBytes(UTF_8)) >>> (Long.SIZE - 1) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String formatRow(String key, String value) {
+        return "{\"key\":\"" + key + "\",\"value\":\"" + value + "\"}";
+    }
+
+    private Process startCommand(Path executable, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(executable.toString()));
         command.addAll(List.of(arguments));
-        command.add("--output=" + outputDirectory.resolve(arguments[0]));
         command.add("--cluster=" + cluster.getLocalCluster().getClusterFilePath());
         command.add("--timeout=5m");
-        processes.add(new ProcessBuilder(command).redirectErrorStream(true).start());
+        Process process = new ProcessBuilder(command)
+                .redirectError(cluster.getDirectory()
+                        .resolve("logs/" + arguments[0] + ".log")
+                        .toFile())
+                .start();
+        processes.add(process);
+        return process;
     }
 
     private void signalCommands(String signal) throws IOException, InterruptedException {
@@ -92,12 +126,6 @@ class ReplacedClusterTest {
                             .start()
                             .waitFor())
                     .isZero();
-        }
-    }
-
-    private static long countFiles(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.count();
         }
     }
 }

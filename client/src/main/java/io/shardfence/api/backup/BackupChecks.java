@@ -1,6 +1,7 @@
 package io.shardfence.api.backup;
 
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.routing.SnapshotSink.Header;
@@ -11,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that intact snapshots form one backup. */
@@ -18,10 +21,20 @@ final class BackupChecks {
     private BackupChecks() {}
 
     /** What all the snapshots of one backup have in common. */
-    private record Origin(String clusterId, int chunkCount, long mapVersion, long restoreVersion, String stopId) {
+    private record Origin(
+            String clusterId,
+            int chunkCount,
+            long mapVersion,
+            long restoreVersion,
+            long historyId,
+            String stopId,
+            long stopTimeUs) {
         String describeOrigin() {
             return "map version " + mapVersion + ", stop '" + stopId + "', cluster " + clusterId + ", restore version "
-                    + restoreVersion;
+                    + restoreVersion
+                    + (historyId == 0
+                            ? ", file format 1"
+                            : ", history " + Histories.formatId(historyId) + ", stop time " + stopTimeUs + " us");
         }
     }
 
@@ -32,10 +45,15 @@ final class BackupChecks {
         if (snapshots.isEmpty()) {
             return List.of("it holds no intact snapshot");
         }
-        List<String> problems = new ArrayList<>(findForeignSnapshots(snapshots));
+        List<String> problems = new ArrayList<>(findForeignSnapshots(snapshots, origin -> true));
         if (problems.isEmpty()) {
             problems.addAll(
                     stopId == null ? findSuccessiveStops(snapshots) : findSnapshotsWithoutStop(snapshots, stopId));
+        }
+        if (problems.isEmpty() && stopId != null) {
+            // The files may share only a longer hold, under which a rollback let stopId be used twice.
+            problems.addAll(
+                    findForeignSnapshots(snapshots, origin -> origin.stopId().equals(stopId)));
         }
         problems.addAll(findMissingOrRepeatedShards(snapshots));
         // Any problem above would show again as one gap or overlap for each range of the shard.
@@ -52,9 +70,11 @@ final class BackupChecks {
     }
 
     /** Compares with the most common origin, so that the report names the odd shards rather than all the others. */
-    private static List<String> findForeignSnapshots(List<SnapshotInfo> snapshots) {
+    private static List<String> findForeignSnapshots(List<SnapshotInfo> snapshots, Predicate<Origin> isEligible) {
         Map<Origin, Integer> counts = new LinkedHashMap<>();
-        snapshots.forEach(snapshot -> getOrigins(snapshot).forEach(origin -> counts.merge(origin, 1, Integer::sum)));
+        snapshots.forEach(snapshot -> getOrigins(snapshot).stream()
+                .filter(isEligible)
+                .forEach(origin -> counts.merge(origin, 1, Integer::sum)));
         Origin expected =
                 Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
         return snapshots.stream()
@@ -79,7 +99,7 @@ final class BackupChecks {
         for (int index = 1; index < byStopCount.size(); index++) {
             SnapshotInfo first = byStopCount.get(index - 1);
             SnapshotInfo second = byStopCount.get(index);
-            if (!second.header().stopIds().containsAll(first.header().stopIds())) {
+            if (!getOrigins(second).containsAll(getOrigins(first))) {
                 return List.of(
                         describeStops(first) + ", but " + describeStops(second)
                                 + ", so one may be from another backup; pass --stop-id with the stop for which the backup was taken");
@@ -102,9 +122,15 @@ final class BackupChecks {
 
     private static List<Origin> getOrigins(SnapshotInfo snapshot) {
         Header header = snapshot.header();
-        return header.stopIds().stream()
-                .map(stopId -> new Origin(
-                        header.clusterId(), header.chunkCount(), header.mapVersion(), header.restoreVersion(), stopId))
+        return IntStream.range(0, header.stopIds().size())
+                .mapToObj(index -> new Origin(
+                        header.clusterId(),
+                        header.chunkCount(),
+                        header.mapVersion(),
+                        header.restoreVersion(),
+                        header.historyId(),
+                        header.stopIds().get(index),
+                        header.stopTimesUs().get(index)))
                 .toList();
     }
 

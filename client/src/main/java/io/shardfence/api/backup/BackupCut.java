@@ -2,8 +2,10 @@ package io.shardfence.api.backup;
 
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.wire.BackupQuery;
 import io.shardfence.protocol.wire.CutAction;
+import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.ShardCut;
 import io.shardfence.protocol.wire.ShardEntryId;
 import io.shardfence.protocol.wire.StatusReply;
@@ -114,7 +116,13 @@ public final class BackupCut implements AutoCloseable {
                 status.getMapVersion(),
                 status.getTimeUs(),
                 shard.getChunksList(),
-                0);
+                0,
+                Histories.parseId(status.getHistoryId()),
+                List.of(status.getHoldsList().stream()
+                        .filter(hold -> hold.getStopId().equals(stopId))
+                        .mapToLong(Hold::getSinceUs)
+                        .findFirst()
+                        .orElse(0)));
     }
 
     public BackupQuery.Builder createQuery(ShardCut shard) {

@@ -20,10 +20,7 @@ import java.util.stream.Stream;
  * Detects positions that two shards serve, of which a read sees only one. A donor and its recipient both claim a chunk until both
  * have applied its commit, so only an overlap that lasts is an error. It needs no coordinator. See journal/bugs/bootstrap-3.md.
  */
-public final class OwnershipCheck {
-    /** An unavailable shard delays the check by this much, and does not fail a read that did not need it. */
-    public static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
-
+final class OwnershipCheck {
     private static final long POLL_INTERVAL_MS = 100;
 
     private final int shardCount;
@@ -34,14 +31,34 @@ public final class OwnershipCheck {
     /** Unsigned positions, both inclusive. */
     private record Range(long first, long last) {}
 
-    public OwnershipCheck(int shardCount, IntFunction<CompletableFuture<ShardQueryReply>> ownershipReader) {
+    OwnershipCheck(int shardCount, IntFunction<CompletableFuture<ShardQueryReply>> ownershipReader) {
         this.shardCount = shardCount;
         this.ownershipReader = ownershipReader;
     }
 
+    /** Waits until the shards that have answered claim all the positions, both inclusive, or until every shard has answered. */
+    void awaitOwners(long firstPosition, long lastPosition) throws InterruptedException {
+        List<CompletableFuture<ShardQueryReply>> replies = sendQueries();
+        CompletableFuture<Void> allReplies = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
+        boolean isDone;
+        do {
+            Failures.awaitResult(
+                    allReplies.copy().completeOnTimeout(null, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS),
+                    "read the chunks");
+            isDone = allReplies.isDone();
+            recordClaims(replies);
+            if (isClaimed(firstPosition, lastPosition)) {
+                return;
+            }
+        } while (!isDone);
+        // If all have answered, a gap is a chunk that moved between two replies.
+        if (!listSilentShards().isEmpty()) {
+            throw Failures.createRetryable("the shards " + listSilentShards() + " did not list their chunks");
+        }
+    }
+
     /** Throws if two shards claim one of the positions, both inclusive, throughout {@code timeout}. */
-    public void requireSingleOwner(long firstPosition, long lastPosition, Duration timeout)
-            throws InterruptedException {
+    void requireSingleOwner(long firstPosition, long lastPosition, Duration timeout) throws InterruptedException {
         List<Range> overlaps = readOverlaps(List.of(new Range(firstPosition, lastPosition)));
         long startNs = System.nanoTime();
         while (!overlaps.isEmpty()) {
@@ -57,26 +74,53 @@ public final class OwnershipCheck {
         }
     }
 
-    public List<Integer> listSilentShards() {
+    List<Integer> listSilentShards() {
         return IntStream.range(0, shardCount)
                 .filter(shard -> !claimsByShard.containsKey(shard))
                 .boxed()
                 .toList();
     }
 
-    /** Returns the parts of the disjoint {@code ranges} that two shards claim. */
-    private List<Range> readOverlaps(List<Range> ranges) throws InterruptedException {
-        List<CompletableFuture<ShardQueryReply>> replies = IntStream.range(0, shardCount)
+    /** A shard that does not answer gets the default instance. */
+    private List<CompletableFuture<ShardQueryReply>> sendQueries() {
+        return IntStream.range(0, shardCount)
                 .mapToObj(ownershipReader)
-                .map(reply -> reply.orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                        .exceptionally(failure -> ShardQueryReply.getDefaultInstance()))
+                .map(reply -> reply.exceptionally(failure -> ShardQueryReply.getDefaultInstance()))
                 .toList();
+    }
+
+    private void recordClaims(List<CompletableFuture<ShardQueryReply>> replies) {
         for (int shard = 0; shard < shardCount; shard++) {
-            ShardQueryReply reply = Failures.awaitResult(replies.get(shard), "read the chunks of shard " + shard);
+            ShardQueryReply reply = replies.get(shard).getNow(ShardQueryReply.getDefaultInstance());
             if (reply.getChunkCount() > 0) {
                 claimsByShard.put(shard, listClaims(reply));
             }
         }
+    }
+
+    private boolean isClaimed(long firstPosition, long lastPosition) {
+        long nextPosition = firstPosition;
+        for (Range claim : sortRanges(claimsByShard.values().stream().flatMap(List::stream))) {
+            if (compareUnsigned(claim.first(), nextPosition) <= 0 && compareUnsigned(claim.last(), nextPosition) >= 0) {
+                if (compareUnsigned(claim.last(), lastPosition) >= 0) {
+                    return true;
+                }
+                nextPosition = claim.last() + 1;
+            }
+        }
+        return false;
+    }
+
+    private static List<Range> sortRanges(Stream<Range> ranges) {
+        return ranges.sorted((left, right) -> compareUnsigned(left.first(), right.first()))
+                .toList();
+    }
+
+    /** Returns the parts of the disjoint {@code ranges} that two shards claim. */
+    private List<Range> readOverlaps(List<Range> ranges) throws InterruptedException {
+        List<CompletableFuture<ShardQueryReply>> replies = sendQueries();
+        Failures.awaitResult(CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)), "read the chunks");
+        recordClaims(replies);
         List<Range> overlaps = findOverlaps(claimsByShard.values().stream().flatMap(List::stream));
         return findOverlaps(Stream.concat(ranges.stream(), overlaps.stream()));
     }
@@ -94,8 +138,7 @@ public final class OwnershipCheck {
     private static List<Range> findOverlaps(Stream<Range> ranges) {
         List<Range> overlaps = new ArrayList<>();
         Range furthest = null;
-        for (Range range : ranges.sorted((left, right) -> compareUnsigned(left.first(), right.first()))
-                .toList()) {
+        for (Range range : sortRanges(ranges)) {
             boolean endsLater = furthest == null || compareUnsigned(range.last(), furthest.last()) > 0;
             if (furthest != null && compareUnsigned(range.first(), furthest.last()) <= 0) {
                 addOverlap(overlaps, new Range(range.first(), endsLater ? furthest.last() : range.last()));

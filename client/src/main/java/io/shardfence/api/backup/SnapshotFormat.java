@@ -17,7 +17,11 @@ import java.util.List;
 final class SnapshotFormat {
     static final ByteBuffer MAGIC =
             ByteBuffer.wrap("SFSNAPSH".getBytes(StandardCharsets.US_ASCII)).asReadOnlyBuffer();
-    static final int VERSION = 1;
+    static final int VERSION = 2;
+
+    /** Releases up to 0.6.2 wrote it. Its header names no history and no time of a stop. */
+    static final int FIRST_VERSION = 1;
+
     static final int PREAMBLE_BYTES = MAGIC.remaining() + Integer.BYTES;
 
     static final byte HEADER_BLOCK = 'H';
@@ -53,13 +57,15 @@ final class SnapshotFormat {
             output.writeInt(range.getStart());
             output.writeInt(range.getEnd());
         }
-        if (header.restoreVersion() != 0) {
-            output.writeLong(header.restoreVersion());
+        output.writeLong(header.restoreVersion());
+        output.writeLong(header.historyId());
+        for (long stopTimeUs : header.stopTimesUs()) {
+            output.writeLong(stopTimeUs);
         }
         return bytes.toByteArray();
     }
 
-    static Header decodeHeader(ByteBuffer payload) throws IOException {
+    static Header decodeHeader(ByteBuffer payload, int version) throws IOException {
         DataInputStream input =
                 new DataInputStream(new ByteArrayInputStream(payload.array(), payload.arrayOffset(), payload.limit()));
         String clusterId = input.readUTF();
@@ -77,7 +83,22 @@ final class SnapshotFormat {
             chunks.add(ChunkSpace.createRange(input.readInt(), input.readInt()));
         }
         long restoreVersion = input.available() > 0 ? input.readLong() : 0;
+        long historyId = version == FIRST_VERSION ? 0 : input.readLong();
+        List<Long> stopTimesUs = new ArrayList<>();
+        while (stopTimesUs.size() < stopIds.size()) {
+            stopTimesUs.add(version == FIRST_VERSION ? 0 : input.readLong());
+        }
         return new Header(
-                clusterId, shard, shardCount, chunkCount, stopIds, mapVersion, timeUs, chunks, restoreVersion);
+                clusterId,
+                shard,
+                shardCount,
+                chunkCount,
+                stopIds,
+                mapVersion,
+                timeUs,
+                chunks,
+                restoreVersion,
+                historyId,
+                stopTimesUs);
     }
 }

@@ -104,13 +104,13 @@ public final class SnapshotReader {
         requireValid(
                 preamble.slice(0, magicBytes).equals(SnapshotFormat.MAGIC), "it does not begin as a snapshot does");
         int version = preamble.getInt(magicBytes);
-        if (version != SnapshotFormat.VERSION) {
-            throw new CorruptSnapshotException(
-                    subject + " has format version " + version + ", but this build reads " + SnapshotFormat.VERSION);
+        if (version < SnapshotFormat.FIRST_VERSION || version > SnapshotFormat.VERSION) {
+            throw new CorruptSnapshotException(subject + " has format version " + version + ", but this build reads "
+                    + SnapshotFormat.FIRST_VERSION + " to " + SnapshotFormat.VERSION);
         }
         ByteBuffer payload = readBlock(SnapshotFormat.MAX_HEADER_BYTES);
         try {
-            Header header = SnapshotFormat.decodeHeader(payload);
+            Header header = SnapshotFormat.decodeHeader(payload, version);
             requireValid(blockType == SnapshotFormat.HEADER_BLOCK && isValid(header), "the header is invalid");
             return header;
         } catch (EOFException | UTFDataFormatException e) {

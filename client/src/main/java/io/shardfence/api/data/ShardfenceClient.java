@@ -12,6 +12,7 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
@@ -27,12 +28,14 @@ import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.ClusterCut;
 import io.shardfence.routing.KeyTransaction;
 import io.shardfence.routing.KeyTransaction.Step;
+import io.shardfence.routing.ObservedEntries;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.routing.SnapshotSink;
 import io.shardfence.transport.EventLoopRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +66,10 @@ public final class ShardfenceClient implements AutoCloseable {
     private final ClusterClient client;
     private final ClusterFile file;
     private final OrderedWrites writes;
+
+    /** Confined to the I/O thread. */
+    private final ObservedEntries observedEntries = new ObservedEntries();
+
     private final long timeoutMs;
     private final long restoreToken;
     /** Confined to the I/O thread. */
@@ -223,6 +230,23 @@ public final class ShardfenceClient implements AutoCloseable {
     /** As {@link #listChunks}, with the chunk count to which the indexes refer. A split doubles it. */
     public CompletableFuture<ShardQueryReply> readOwnership(int shard) {
         return submitQuery(callback -> client.listChunks(shard, timeoutMs, callback));
+    }
+
+    /** For long commands. Makes the client record the log entry behind the result of each later request. */
+    public void observeEntries() {
+        runtime.execute(() -> client.observeEntries(observedEntries));
+    }
+
+    /** Returns the query for the recorded entries of each shard. See {@link #observeEntries}. */
+    public Map<Integer, CheckEntries> createEntryChecks() {
+        return runtime.callOnEventLoop(observedEntries::createChecks);
+    }
+
+    /** Completes with whether the log of {@code shard} contains the entries of {@code check}, read linearizably. */
+    public CompletableFuture<Boolean> checkEntries(int shard, CheckEntries check) {
+        Objects.requireNonNull(check, "check");
+        return submitQuery(callback -> client.checkEntries(shard, check, timeoutMs, callback))
+                .thenApply(reply -> !reply.getLacksEntry());
     }
 
     /** Reads one replica's own rows, which may be out of date. {@code topology} has the address of {@code node}. */

@@ -2,11 +2,9 @@ package io.shardfence.api.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.api.admin.AdminException;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.ChunkSpace;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
@@ -17,18 +15,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three shards, of which shard N owns chunk N. */
 class BackupSetTest {
     private static final int SHARD_COUNT = 3;
     private static final int ROW_COUNT = 30;
+    private static final long HISTORY_ID = 5;
 
     @TempDir
     Path directory;
@@ -125,26 +126,62 @@ class BackupSetTest {
                         7,
                         before.timeUs(),
                         before.chunks(),
-                        3),
+                        3,
+                        HISTORY_ID,
+                        before.stopTimesUs()),
                 List.of());
 
         assertThatThrownBy(() -> BackupSet.verifyDirectory(directory))
                 .hasMessageContainingAll("shard 0", "restore version 3");
     }
 
-    /** A header has no field for the creation, so the later one differs only in its time and rows. */
-    @Test
-    void snapshotOfALaterCreationWithTheSameStopIdIsRejected() throws Exception {
-        assertThat(BackupSet.verifyDirectory(directory, "stop").getRowCount()).isEqualTo(ROW_COUNT);
+    /** The cases are another history, a rollback that kept the history id, and a file of format 1. */
+    @ParameterizedTest
+    @CsvSource({"6, 1, history 0000000000000006", "5, 2, stop time 2 us", "0, 0, file format 1"})
+    void snapshotOfAnotherUseOfTheStopIdIsRejected(long historyId, long stopTimeUs, String expectedText)
+            throws Exception {
         Header old = createHeader(0);
-        long laterTimeUs = old.timeUs() + TimeUnit.DAYS.toMicros(1);
         writeSnapshot(
-                new Header("cluster", 0, SHARD_COUNT, SHARD_COUNT, old.stopIds(), 7, laterTimeUs, old.chunks(), 0),
+                new Header(
+                        "cluster",
+                        0,
+                        SHARD_COUNT,
+                        SHARD_COUNT,
+                        old.stopIds(),
+                        7,
+                        old.timeUs(),
+                        old.chunks(),
+                        0,
+                        historyId,
+                        List.of(stopTimeUs)),
                 createRows(0, 8));
 
-        Throwable failure = catchThrowable(() -> BackupSet.verifyDirectory(directory, "stop"));
+        assertThatThrownBy(() -> BackupSet.verifyDirectory(directory, "stop"))
+                .hasMessageContainingAll("shard 0", expectedText);
+    }
 
-        KnownBugs.expectFailure("outlive-2", () -> assertThat(failure).isNotNull());
+    @Test
+    void sharedLongerHoldDoesNotHideTwoUsesOfAStopId() throws Exception {
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            writeSnapshot(
+                    new Header(
+                            "cluster",
+                            shard,
+                            SHARD_COUNT,
+                            SHARD_COUNT,
+                            List.of("freeze", "stop"),
+                            7,
+                            1,
+                            createHeader(shard).chunks(),
+                            0,
+                            HISTORY_ID,
+                            List.of(1L, shard == 0 ? 3L : 2L)),
+                    List.of());
+        }
+
+        assertThatThrownBy(() -> BackupSet.verifyDirectory(directory, "stop")).hasMessageContaining("shard 0");
+        assertThatThrownBy(() -> BackupSet.verifyDirectory(directory))
+                .hasMessageContaining("may be from another backup");
     }
 
     @Test
@@ -169,7 +206,18 @@ class BackupSetTest {
     void timeOfTheSetIsThatOfItsOldestSnapshot() throws Exception {
         Header old = createHeader(0);
         writeSnapshot(
-                new Header("cluster", 0, SHARD_COUNT, SHARD_COUNT, old.stopIds(), 7, old.timeUs() + 1, old.chunks(), 0),
+                new Header(
+                        "cluster",
+                        0,
+                        SHARD_COUNT,
+                        SHARD_COUNT,
+                        old.stopIds(),
+                        7,
+                        old.timeUs() + 1,
+                        old.chunks(),
+                        0,
+                        HISTORY_ID,
+                        old.stopTimesUs()),
                 List.of());
 
         assertThat(BackupSet.verifyDirectory(directory).getFirstHeader().timeUs())
@@ -235,7 +283,9 @@ class BackupSetTest {
                 mapVersion,
                 1,
                 List.of(ChunkSpace.createRange(startChunk, endChunk)),
-                0);
+                0,
+                HISTORY_ID,
+                Collections.nCopies(stopIds.size(), 1L));
     }
 
     private static List<Row> createRows(int chunk, int valueBytes) {

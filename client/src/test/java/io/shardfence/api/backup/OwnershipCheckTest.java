@@ -53,6 +53,19 @@ class OwnershipCheckTest {
     }
 
     @Test
+    void startWaitsOnlyForTheOwnersOfTheSelection() throws InterruptedException {
+        List<CompletableFuture<ShardQueryReply>> replies =
+                List.of(createReply(4, 1, 2), new CompletableFuture<>(), createReply(8, 0, 2));
+        OwnershipCheck check = new OwnershipCheck(replies.size(), replies::get);
+
+        check.awaitOwners(0, Long.MAX_VALUE);
+
+        replies.get(1).completeExceptionally(new IllegalStateException("the shard is unavailable"));
+        assertThatThrownBy(() -> check.awaitOwners(0, Long.MIN_VALUE))
+                .hasMessageContaining("retryable: the shards [1]");
+    }
+
+    @Test
     void overlapRemainsWhenAShardStopsAnswering() {
         OwnershipCheck check =
                 new OwnershipCheck(2, shard -> queryCount++ < 2 ? createReply(4, 0, 4) : createFailure());

@@ -11,7 +11,8 @@ public final class DataRelays {
     public static boolean isRelayableRequest(Envelope message) {
         return message.hasDataRequest()
                 || message.getShardQuery().hasScanKeys()
-                || message.getShardQuery().hasListChunks();
+                || message.getShardQuery().hasListChunks()
+                || message.getShardQuery().hasCheckEntries();
     }
 
     public static boolean isReply(Envelope message) {

@@ -11,6 +11,7 @@ import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.BackupQuery;
+import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.DataRelay;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
@@ -30,6 +31,7 @@ import io.shardfence.protocol.wire.Topology;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes and retries requests through moves and failovers. It performs no I/O and is confined to the scheduler's
@@ -46,6 +48,7 @@ public final class ClusterClient implements Endpoint {
     private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
     private final SharedStatusReads statusReads;
+    private @Nullable ObservedEntries observedEntries;
     private final ClientHistory history;
 
     public ClusterClient(Environment env, Topology seed) {
@@ -217,6 +220,17 @@ public final class ClusterClient implements Endpoint {
                 callback);
     }
 
+    /** Records in {@code entries} the entry behind each later result. */
+    public void observeEntries(ObservedEntries entries) {
+        observedEntries = entries;
+        operations.reportsAppliedEntries = true;
+    }
+
+    /** Reads linearizably whether the log of {@code shard} contains the entries of {@code check}. */
+    public void checkEntries(int shard, CheckEntries check, long timeoutMs, Consumer<QueryResult> callback) {
+        queries.sendToLeader(ShardQuery.newBuilder().setShard(shard).setCheckEntries(check), timeoutMs, callback);
+    }
+
     /** Reads one page of keys from the owner of {@code from}. Only a page without {@code next} is the last. */
     public void scanKeys(RowCursor from, int maxKeyCount, long timeoutMs, Consumer<QueryResult> callback) {
         ScanKeys.Builder scan = ScanKeys.newBuilder().setFrom(from).setMaxKeyCount(maxKeyCount);
@@ -313,6 +327,9 @@ public final class ClusterClient implements Endpoint {
     }
 
     private void onServerReply(int server, Envelope message) {
+        if (observedEntries != null) {
+            observedEntries.recordReply(message);
+        }
         if (message.hasShardQueryReply()) {
             paths.onLeaderHint(server, message.getShardQueryReply().getLeaderNode());
             queries.onReply(server, message.getShardQueryReply());

@@ -77,6 +77,7 @@ final class DataOperations {
     private long epoch = 1;
     private long pendingBytes;
     private boolean sweepScheduled;
+    boolean reportsAppliedEntries;
 
     DataOperations(Environment env, RouteTable routes, LeaderCache leaders, PeerHealth health, long restoreToken) {
         this.env = env;
@@ -340,6 +341,7 @@ final class DataOperations {
                 .setChecksum(operation.checksum)
                 .setSession(session)
                 .setRestoreToken(restoreToken)
+                .setReportsAppliedEntry(reportsAppliedEntries)
                 .setSequence(operation.sequence)
                 .setSequenceFloor(pending.firstLongKey())
                 .setAttempt(operation.attempt)

@@ -7,7 +7,12 @@ import java.util.List;
 
 /** Receives one snapshot: {@code onOpen}, the pages, then {@code onComplete}. {@code onFailure} may end it at any point. */
 public interface SnapshotSink {
-    /** What the shard owned at the cut, and the acknowledged stops, at least one, that were in effect before and after it. */
+    /**
+     * What the shard owned at the cut, and the acknowledged stops, at least one, that were in effect before and after it.
+     *
+     * @param historyId 0 in a file of format 1
+     * @param stopTimesUs the cluster time of the log entry of each of {@code stopIds}, which tells apart two uses of an id. All are 0 in a file of format 1.
+     */
     record Header(
             String clusterId,
             int shard,
@@ -17,7 +22,9 @@ public interface SnapshotSink {
             long mapVersion,
             long timeUs,
             List<ChunkRange> chunks,
-            long restoreVersion) {
+            long restoreVersion,
+            long historyId,
+            List<Long> stopTimesUs) {
         /** Returns the oldest of the stops. */
         public String stopId() {
             return stopIds.get(0);

@@ -1,6 +1,7 @@
 package io.shardfence.routing;
 
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.env.Environment;
@@ -95,10 +96,10 @@ final class SnapshotStream {
                     "a restore began while shard " + shard + " opened its snapshot");
             return;
         }
-        List<String> stopIds = getAcknowledgedStopIds(status).stream()
-                .filter(getAcknowledgedStopIds(statusBefore)::contains)
+        List<Hold> stops = status.getHoldsList().stream()
+                .filter(hold -> hold.getAcknowledged() && isAcknowledged(hold, statusBefore))
                 .toList();
-        if (stopIds.isEmpty()) {
+        if (stops.isEmpty()) {
             env.tracer().hitProbe(ClientProbe.STOP_RELEASED_DURING_SNAPSHOT_CUT);
             failStream(
                     OutcomeStatus.OUTCOME_STATUS_REJECTED,
@@ -116,12 +117,14 @@ final class SnapshotStream {
                         shard,
                         status.getShardCount(),
                         space.chunkCount(),
-                        stopIds,
+                        stops.stream().map(Hold::getStopId).toList(),
                         status.getMapVersion(),
                         statusBefore.getTimeUs(),
                         space.refineRanges(
                                 opened.reply().getChunksList(), opened.reply().getChunkCount()),
-                        restoreVersion));
+                        restoreVersion,
+                        Histories.parseId(status.getHistoryId()),
+                        stops.stream().map(Hold::getSinceUs).toList()));
     }
 
     private void streamPages(QueryResult opened, SnapshotSink.Header header) {
@@ -147,6 +150,14 @@ final class SnapshotStream {
                 failStream(reply.getError().getStatus(), reply.getError().getReason());
             }
         });
+    }
+
+    /** A rollback of the coordinators lets a later stop have the same id, but not the same time. */
+    private static boolean isAcknowledged(Hold stop, StatusReply status) {
+        return status.getHoldsList().stream()
+                .anyMatch(hold -> hold.getAcknowledged()
+                        && hold.getStopId().equals(stop.getStopId())
+                        && hold.getSinceUs() == stop.getSinceUs());
     }
 
     private static List<String> getAcknowledgedStopIds(StatusReply status) {

@@ -118,7 +118,7 @@ final class BackupCuts {
 
     /** A replica that has not heard of the backup since its start pins nothing. One that has may pin again during its replay. */
     void applyCut(long index, TakeCut entry) {
-        long leadershipId = state.getHistory().recordEntry().getLeadershipId();
+        long leadershipId = state.getHistory().getCurrentEntry().getLeadershipId();
         Backup backup = backups.get(entry.getBackupId());
         if (backup != null && entry.getAttempt() > backup.getPinnedAttempt()) {
             backup.replaceCut(new PinnedCut(

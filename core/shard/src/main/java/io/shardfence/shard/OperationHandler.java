@@ -447,7 +447,7 @@ final class OperationHandler {
             }
             result.setValue(decoded.getValue()).setChecksum(decoded.getChecksum());
         }
-        server.replies().sendResult(pending, result);
+        sendResult(pending, result);
     }
 
     private void refuseDamagedOperation(PendingOperation pending) {
@@ -463,7 +463,16 @@ final class OperationHandler {
     }
 
     private void sendResult(PendingOperation pending, ResultCode code) {
-        server.replies().sendResult(pending, createResult(code));
+        sendResult(pending, createResult(code));
+    }
+
+    private void sendResult(PendingOperation pending, Result.Builder result) {
+        if (pending.operation().getReportsAppliedEntry()
+                && (result.getCode() == ResultCode.RESULT_CODE_OK
+                        || result.getCode() == ResultCode.RESULT_CODE_NO_MATCH)) {
+            result.setAppliedEntry(state.getAppliedEntry());
+        }
+        server.replies().sendResult(pending, result);
     }
 
     private Result.Builder createResult(ResultCode code) {
@@ -498,7 +507,7 @@ final class OperationHandler {
                 senders.settleWrite(locateRow(pending), pending.getByteCount(), pending.creditBytes());
             }
             if (code != ResultCode.RESULT_CODE_UNAVAILABLE || checkAccess(pending, locateRow(pending))) {
-                server.replies().sendResult(pending, createResult(code).mergeFrom(result));
+                sendResult(pending, createResult(code).mergeFrom(result));
             }
         }
 

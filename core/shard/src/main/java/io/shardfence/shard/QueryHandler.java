@@ -3,6 +3,8 @@ package io.shardfence.shard;
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.AppliedEntry;
+import io.shardfence.protocol.wire.CheckEntries;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ReadSnapshot;
 import io.shardfence.protocol.wire.ResultCode;
@@ -72,6 +74,8 @@ final class QueryHandler {
         Consumer<ShardQueryReply.Builder> respond = reply -> sendReply(server, peer, query, reply);
         switch (query.getQueryCase()) {
             case LIST_CHUNKS -> readLinearizably(peer, query, () -> respond.accept(listChunks()));
+            case CHECK_ENTRIES ->
+                readLinearizably(peer, query, () -> respond.accept(checkEntries(query.getCheckEntries())));
             case OPEN_SNAPSHOT ->
                 readRows(peer, query, () -> respond.accept(listChunks().setSnapshotId(snapshots.openSnapshot())));
             case SCAN_KEYS -> readRows(peer, query, () -> scanKeys(query.getScanKeys(), respond));
@@ -175,7 +179,13 @@ final class QueryHandler {
     private ShardQueryReply.Builder listChunks() {
         return createReply(ResultCode.RESULT_CODE_OK)
                 .setChunkCount(state.getSpace().chunkCount())
-                .addAllChunks(state.getOwnership().getOwnedRanges());
+                .addAllChunks(state.getOwnership().getOwnedRanges())
+                .setAppliedEntry(state.getAppliedEntry());
+    }
+
+    private ShardQueryReply.Builder checkEntries(CheckEntries request) {
+        return createReply(ResultCode.RESULT_CODE_OK)
+                .setLacksEntry(!request.getEntriesList().stream().allMatch(state.getHistory()::containsEntry));
     }
 
     private void readSnapshot(ReadSnapshot request, Consumer<ShardQueryReply.Builder> respond) {
@@ -245,6 +255,7 @@ final class QueryHandler {
                         .build()
                 : null;
         RowSnapshot snapshot = state.openSnapshot(state.getOwnership().getOwnedExtents(start, end));
+        AppliedEntry appliedEntry = state.getAppliedEntry();
         server.replies().getReadScheduler().beginStoreRead();
         Consumer<ShardQueryReply.Builder> finish = reply -> {
             snapshot.close();
@@ -255,7 +266,8 @@ final class QueryHandler {
             List<Row> keys = page.rows().stream()
                     .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
                     .toList();
-            finish.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd));
+            finish.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd)
+                    .setAppliedEntry(appliedEntry));
         };
         snapshot.readPage(
                 request.getFrom(),

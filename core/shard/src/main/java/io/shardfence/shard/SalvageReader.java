@@ -23,7 +23,10 @@ record SalvageReader(ServerContext server, ShardState state, long appliedIndex, 
         SalvagePage.Builder salvage = SalvagePage.newBuilder()
                 .setAppliedIndex(appliedIndex)
                 .setReplayingLog(isReplayingLog)
-                .setMapVersion(state.getMapVersion());
+                .setMapVersion(state.getMapVersion())
+                .setAppliedEntry(state.getHistory().getCurrentEntry())
+                .setLacksExpectedEntry(
+                        request.hasExpectedEntry() && !state.getHistory().containsEntry(request.getExpectedEntry()));
         List<Extent> extents = listExtents(request);
         if (extents.isEmpty()) {
             respond.accept(QueryHandler.createReply(ResultCode.RESULT_CODE_OK).setSalvage(salvage));

@@ -154,7 +154,7 @@ public final class DirectiveActions {
             return null;
         }
         if (copy.outgoing) {
-            copy.lastChange = state.history.recordEntry();
+            copy.lastChange = state.history.getCurrentEntry();
             copy.firstIndex = copy.lastChange.getIndex();
             copy.ranges.forEach(range -> copy.byteCount += state.samples.sumBytes(range.getStart(), range.getEnd()));
         }

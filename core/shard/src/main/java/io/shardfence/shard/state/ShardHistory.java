@@ -7,20 +7,18 @@ import java.nio.ByteBuffer;
 import java.util.TreeMap;
 
 /**
- * Decides whether an entry that a copy's cursor or a backup names is in this shard's applied log. One leadership writes one
+ * Decides whether an entry that a copy's cursor, a backup or a client names is in this shard's applied log. One leadership writes one
  * sequence of entries, so a log that has one of them has all that precede it. See history.pml and journal/decisions/shard-history.md.
  */
 public final class ShardHistory {
-    /** The entries of older leaderships count as lost, which costs a full backup or the restart of a copy. */
+    /** The entries of older leaderships count as lost, which costs a full backup, or the restart of a copy or a command. */
     static final int MAX_LEADERSHIP_COUNT = 1024;
 
     private final KeyValueStore store;
     /** The last recorded index by leadership id, in log order. */
     private final Long2LongLinkedOpenHashMap lastIndexes = new Long2LongLinkedOpenHashMap();
 
-    private long leadershipId;
-    private long index;
-    private ShardEntryId lastRecorded = ShardEntryId.getDefaultInstance();
+    private ShardEntryId currentEntry = ShardEntryId.getDefaultInstance();
 
     ShardHistory(KeyValueStore store) {
         this.store = store;
@@ -30,41 +28,44 @@ public final class ShardHistory {
             return true;
         });
         idsByLastIndex.forEach((lastIndex, id) -> lastIndexes.put(id.longValue(), lastIndex.longValue()));
-    }
-
-    /** Must precede the application of each entry. {@code entryLeadershipId} is 0 if the entry has none. */
-    public void beginEntry(long entryLeadershipId, long entryIndex) {
-        leadershipId = entryLeadershipId;
-        index = entryIndex;
+        if (!lastIndexes.isEmpty()) {
+            currentEntry = createEntryId(lastIndexes.lastLongKey(), idsByLastIndex.lastKey());
+        }
     }
 
     /**
-     * Returns the id of the entry that is being applied, for which {@link #containsEntry} holds from now on. An entry without a
-     * leadership id has the default instance. Every replica must call this for the same entries.
+     * Must precede the application of each entry, for which {@link #containsEntry} holds from then on. {@code leadershipId} is 0 if the entry has none.
      */
-    public ShardEntryId recordEntry() {
+    public void beginEntry(long leadershipId, long index) {
         if (leadershipId == 0) {
-            return ShardEntryId.getDefaultInstance();
+            currentEntry = ShardEntryId.getDefaultInstance();
+            return;
         }
-        if (lastRecorded.getIndex() != index) {
-            lastRecorded = ShardEntryId.newBuilder()
-                    .setLeadershipId(leadershipId)
-                    .setIndex(index)
-                    .build();
-            lastIndexes.put(leadershipId, index);
-            store.put(
-                    StoreKeys.encodeLeadership(leadershipId),
-                    ByteBuffer.allocate(Long.BYTES).putLong(index).array());
-            if (lastIndexes.size() > MAX_LEADERSHIP_COUNT) {
-                store.delete(StoreKeys.encodeLeadership(lastIndexes.firstLongKey()));
-                lastIndexes.removeFirstLong();
-            }
+        currentEntry = createEntryId(leadershipId, index);
+        lastIndexes.put(leadershipId, index);
+        store.put(
+                StoreKeys.encodeLeadership(leadershipId),
+                ByteBuffer.allocate(Long.BYTES).putLong(index).array());
+        if (lastIndexes.size() > MAX_LEADERSHIP_COUNT) {
+            store.delete(StoreKeys.encodeLeadership(lastIndexes.firstLongKey()));
+            lastIndexes.removeFirstLong();
         }
-        return lastRecorded;
     }
 
-    /** {@code entry} is a result of {@link #recordEntry}, on any replica and in any history. */
+    /** Returns the entry that is being applied, or else the last one. An entry without a leadership id has the default instance. */
+    public ShardEntryId getCurrentEntry() {
+        return currentEntry;
+    }
+
+    /** {@code entry} is a result of {@link #getCurrentEntry}, on any replica and in any history. */
     public boolean containsEntry(ShardEntryId entry) {
         return entry.getIndex() <= lastIndexes.getOrDefault(entry.getLeadershipId(), -1);
+    }
+
+    private static ShardEntryId createEntryId(long leadershipId, long index) {
+        return ShardEntryId.newBuilder()
+                .setLeadershipId(leadershipId)
+                .setIndex(index)
+                .build();
     }
 }

@@ -7,6 +7,7 @@ import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.env.KeyValueStore;
+import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.ChecksumMarkers;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyGap;
@@ -186,6 +187,13 @@ public final class ShardState {
     /** Returns the format of the values that {@link #readRows} and snapshots return. */
     public RowFormat getRowFormat() {
         return rowFormat;
+    }
+
+    public AppliedEntry getAppliedEntry() {
+        return AppliedEntry.newBuilder()
+                .setShard(getShard())
+                .setId(history.getCurrentEntry())
+                .build();
     }
 
     public ShardHistory getHistory() {

@@ -169,7 +169,7 @@ public final class WriteActions {
         if (copy != null) {
             copy.growthBytes += growthBytes;
             copy.changeByteCount += state.changedKeys.recordChange(copy, row, copy.changeCount++, value);
-            copy.lastChange = state.history.recordEntry();
+            copy.lastChange = state.history.getCurrentEntry();
             state.markCheckpointChanged();
         }
         state.env.tracer().onRowChange(state.shard, row.chunk());

@@ -152,7 +152,7 @@ class ShardHistoryTest {
     /** The ids descend, so that their order in the store is not that of the log. */
     private ShardEntryId recordEntry(long index) {
         donor.state.getHistory().beginEntry(Long.MAX_VALUE - index, index);
-        return donor.state.getHistory().recordEntry();
+        return donor.state.getHistory().getCurrentEntry();
     }
 
     private void writeKey(ScriptedShard shard, String key) {

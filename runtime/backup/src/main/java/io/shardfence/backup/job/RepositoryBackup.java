@@ -8,10 +8,11 @@ import io.shardfence.api.backup.Failures;
 import io.shardfence.api.backup.KeyCounter;
 import io.shardfence.api.backup.ParallelTasks;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.backup.repository.BackupHistories;
 import io.shardfence.backup.repository.Catalog;
 import io.shardfence.backup.repository.FileCheck;
-import io.shardfence.backup.repository.Histories;
 import io.shardfence.backup.repository.Repository;
+import io.shardfence.protocol.Histories;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.BackupEvent;
 import io.shardfence.protocol.wire.BackupManifest;
@@ -158,7 +159,7 @@ public final class RepositoryBackup {
                 pending.clearBaseRowVersion().getManifestBuilder().clearLayers();
             }
             if (!predecessor.isContinuedBy(id, cut.getShards(), catalog, this::isStillAbandoned)) {
-                new Histories(repository).beginHistory(id);
+                new BackupHistories(repository).beginHistory(id);
                 notices.accept(
                         "warning: backup " + id + " begins a new history, because this cluster may lack rows of the"
                                 + " earlier backups; `backup prune` keeps the newest of those too");
@@ -168,6 +169,7 @@ public final class RepositoryBackup {
                     .clearCuts()
                     .addAllCuts(ClusterCut.listEntryIds(cut.getShards()))
                     .setTimeUs(held.getTimeUs())
+                    .setHistoryId(Histories.parseId(held.getHistoryId()))
                     .setMapVersion(held.getMapVersion())
                     .setChunkCount(cut.getShards().get(0).getChunkCount())
                     .setRowVersion(cut.getShards().stream()

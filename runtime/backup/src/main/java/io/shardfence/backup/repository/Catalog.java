@@ -89,7 +89,7 @@ public final class Catalog {
      * repository has several histories, because the newest backup may then lack the rows of another. Empty if there is no backup.
      */
     public Optional<String> selectDefaultBackupId() throws IOException {
-        List<String> newestIds = Histories.groupBackups(listContents()).stream()
+        List<String> newestIds = BackupHistories.groupBackups(listContents()).stream()
                 .map(ids -> ids.get(ids.size() - 1))
                 .toList();
         if (newestIds.size() <= 1) {
@@ -311,7 +311,11 @@ public final class Catalog {
         // A backup is pending before it has data, and has a manifest before it ceases to be pending. Hence this order.
         // The start of a history precedes its manifests, and a pin counts only if it precedes its manifest's deletion.
         List<List<String>> listings = repository.store.listDirectories(List.of(
-                DATA_DIRECTORY, PENDING_DIRECTORY, MANIFEST_DIRECTORY, Histories.DIRECTORY, RestorePin.DIRECTORY));
+                DATA_DIRECTORY,
+                PENDING_DIRECTORY,
+                MANIFEST_DIRECTORY,
+                BackupHistories.DIRECTORY,
+                RestorePin.DIRECTORY));
         return new Listing(
                 selectIds(listings.get(0)),
                 selectIds(listings.get(1)),

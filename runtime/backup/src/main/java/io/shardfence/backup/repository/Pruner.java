@@ -32,7 +32,7 @@ final class Pruner {
         List<String> pinnedIds = pins.stream().map(RestorePin::backupId).toList();
         List<String> newestIds = new ArrayList<>();
         List<String> earlierHistoryIds = new ArrayList<>();
-        List<List<String>> histories = Histories.groupBackups(before);
+        List<List<String>> histories = BackupHistories.groupBackups(before);
         for (int index = 0; index < histories.size(); index++) {
             List<String> ids = histories.get(index);
             if (index < histories.size() - 1) {
@@ -75,7 +75,7 @@ final class Pruner {
                 catalog.deleteData(id);
             }
         }
-        new Histories(repository).deleteUnneededStarts(after);
+        new BackupHistories(repository).deleteUnneededStarts(after);
         return new PruneResult(
                 prunedIds,
                 earlierHistoryIds,

@@ -293,7 +293,8 @@ class CatalogTest {
 
     private String beginHistory() throws IOException, InterruptedException {
         PendingBackup pending = backups.uploadBackup(true);
-        new Histories(backups.repository).beginHistory(pending.getManifest().getBackupId());
+        new BackupHistories(backups.repository)
+                .beginHistory(pending.getManifest().getBackupId());
         return backups.finishBackup(pending);
     }
 

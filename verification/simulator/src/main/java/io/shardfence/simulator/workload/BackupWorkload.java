@@ -162,7 +162,7 @@ public final class BackupWorkload {
 
         private void compareWithDownload(ShardCut cut, Map<Integer, Long> merged) {
             SnapshotSink.Header header = new SnapshotSink.Header(
-                    "", cut.getShard(), cuts.size(), 0, List.of(id), 0, 0, cut.getChunksList(), 0);
+                    "", cut.getShard(), cuts.size(), 0, List.of(id), 0, 0, cut.getChunksList(), 0, 0, List.of(0L));
             Map<Integer, Long> downloaded = new TreeMap<>();
             client.streamCut(cut.getNodes(0), createQuery(cut).build(), header, TIMEOUT_MS, new SnapshotSink() {
                 @Override

@@ -13,12 +13,12 @@ import java.util.stream.Stream;
  * Divides the backups into histories. A backup supersedes only the older ones of its own history, because its cluster never
  * had the rows of the others. See journal/bugs/nights-5.md.
  */
-public final class Histories {
+public final class BackupHistories {
     static final String DIRECTORY = "histories";
 
     private final Repository repository;
 
-    public Histories(Repository repository) {
+    public BackupHistories(Repository repository) {
         this.repository = repository;
     }
 

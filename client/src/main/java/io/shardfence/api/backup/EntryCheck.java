@@ -1,0 +1,36 @@
+package io.shardfence.api.backup;
+
+import io.shardfence.api.data.ShardfenceClient;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Proves that no shard has lost a log entry that a long command has seen, as a rollback of disks would cause. It needs no coordinator. See
+ * journal/bugs/outlive-1.md.
+ */
+public final class EntryCheck implements FinalCheck {
+    private final ShardfenceClient client;
+
+    /** Must precede the first request of {@code client} to a shard. */
+    public EntryCheck(ShardfenceClient client) {
+        this.client = client;
+        client.observeEntries();
+    }
+
+    /** Must follow the last result. Throws {@code retryable} unless every shard that has answered confirms its entries. */
+    @Override
+    public void run() throws InterruptedException {
+        Map<Integer, CompletableFuture<Boolean>> replies = new TreeMap<>();
+        client.createEntryChecks().forEach((shard, check) -> replies.put(shard, client.checkEntries(shard, check)));
+        for (Map.Entry<Integer, CompletableFuture<Boolean>> reply : replies.entrySet()) {
+            if (!Failures.awaitResult(
+                    reply.getValue(),
+                    "confirm that shard " + reply.getKey() + " still has the state that this command saw")) {
+                throw Failures.createRetryable(
+                        "the log of shard " + reply.getKey()
+                                + " no longer contains an entry that this command saw, as after a rollback of disks; repeat the command");
+            }
+        }
+    }
+}
