@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Holder;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -41,6 +43,7 @@ final class PointReader {
     private final AtomicLong readCount = new AtomicLong();
     private final ConcurrentSkipListSet<Long> runningReadIds = new ConcurrentSkipListSet<>();
     private final DeletedRanges deletedRanges;
+private final ReadOptions cacheOnlyOptions;
     private final Holder<byte[]> cachedValue = new Holder<>();
     private final List<PendingKey> pendingKeys = new ArrayList<>();
     private int turnKeyCount;
@@ -50,6 +53,7 @@ final class PointReader {
         this.database = database;
         this.threads = threads;
         this.errors = errors;
+cacheOnlyOptions = database.instance.registerResource(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
     }
 
     byte @Nullable [] readBlocking(KeyLookup lookup) throws RocksDBException {
@@ -158,8 +162,10 @@ final class PointReader {
         }
         RangeMap<Long> ranges = deletedRanges.getPublishedRanges();
         // This thread makes all deletions, so the key cannot join the ranges during the call.
-        if (ranges.findEntry(lookup.key()) != null || !database.rocks.keyMayExist(lookup.key(), cachedValue)) {
+        if (ranges.findEntry(lookup.key()) != null) {
             return true;
+        } else if (!database.rocks.keyMayExist(lookup.key(), cachedValue)) {
+            return isAbsentFromMemory(lookup.key());
         }
         // An incomplete lookup can also yield an empty value.
         byte[] value = cachedValue.getValue();
@@ -169,6 +175,15 @@ final class PointReader {
         results.logicThreadByteCount += value.length;
         results.setValue(index, value);
         return true;
+    }
+
+    /** {@code keyMayExist} also returns false if it meets damage, which a reader thread then reports. */
+    private boolean isAbsentFromMemory(byte[] key) {
+        try {
+            return database.rocks.get(cacheOnlyOptions, key, EMPTY_BUFFER) == RocksDB.NOT_FOUND;
+        } catch (RocksDBException e) {
+            return false;
+        }
     }
 
     private record PendingKey(KeyLookup lookup, Results results, int index) {}

@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
@@ -21,11 +24,16 @@ final class RocksInstance implements AutoCloseable {
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
     private final Options options;
 
+    /** For reading a store once. */
     RocksInstance(Path directory) {
+        this(directory, new Properties());
+    }
+
+    RocksInstance(Path directory, Properties columnFamilyProperties) {
         this.directory = directory;
         NativeLibrary.load(directory.resolveSibling("cache"));
         options = registerResource(new Options(
-                        registerResource(new DBOptions()), registerResource(StateDatabase.createBaseOptions())))
+                        registerResource(new DBOptions()), registerResource(columnFamilyProperties.isEmpty() ? new ColumnFamilyOptions() : Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(columnFamilyProperties)))))
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setAllowConcurrentMemtableWrite(false)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import io.shardfence.storage.StorageException;
@@ -68,12 +69,12 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
             MoveActivity moves) {
         tableFiles = new DiskTableFiles(
                 directory.resolve("tables"), () -> getDiskUsage().getMarginBytes(), this::countBackgroundBytes);
-        RocksInstance instance = new RocksInstance(directory);
+        StoreSizes sizes = new StoreSizes(options.memoryBudgetBytes(), disk.getCapacityBytes());
+RocksInstance instance = new RocksInstance(directory, StateDatabase.createColumnFamilyProperties(sizes));
         threads = new StoreThreads(instance, logicExecutor);
         CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();
         errors = new BackgroundErrors(threads, () -> threads.awaitResult(openedDatabase));
         try {
-            StoreSizes sizes = new StoreSizes(options.memoryBudgetBytes(), disk.getCapacityBytes());
             database = new StateDatabase(
                     directory,
                     sizes,

@@ -19,13 +19,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
-import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
@@ -56,6 +53,7 @@ final class StateDatabase {
     /** A file of the last level keeps a deleted value that a snapshot needed, so each is rewritten after this many periods. */
     private static final int LAST_LEVEL_ERASURE_PERIOD_COUNT = 3;
 
+    private static final String PROTECTION_BYTES_PER_KEY = "4";
     private static final int BLOCK_BYTES = 16 << 10;
     static final int COMPACTION_THREAD_COUNT = 2;
     private static final int MAX_FILES_PER_COMPACTION = 5;
@@ -142,14 +140,28 @@ final class StateDatabase {
         checkTableFiles();
     }
 
-    /**
-     * Returns the options that RocksJava has no setter for. By default RocksDB rewrites each ingested file, only to reset
-     * its sequence numbers, as soon as any snapshot is released.
-     */
-    static ColumnFamilyOptions createBaseOptions() {
+    /** Returns the options that RocksJava has no setter for. The format of the tables can only be set as a whole. */
+    static Properties createColumnFamilyProperties(StoreSizes sizes) {
         Properties properties = new Properties();
+        // By default RocksDB rewrites each ingested file, only to reset its sequence numbers, as soon as any snapshot is released.
         properties.setProperty("bottommost_file_compaction_delay", Integer.toUnsignedString(-1));
-        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
+        // A key that changes in memory hides its row. See journal/decisions/memory-protection.md.
+        properties.setProperty("memtable_protection_bytes_per_key", PROTECTION_BYTES_PER_KEY);
+        properties.setProperty("block_protection_bytes_per_key", PROTECTION_BYTES_PER_KEY);
+        properties.setProperty("paranoid_file_checks", "true");
+        List<String> tableFormat = List.of(
+                "detect_filter_construct_corruption=true",
+                "block_size=" + BLOCK_BYTES,
+                "index_type=kTwoLevelIndexSearch",
+                "block_cache={capacity=" + sizes.getCacheBytes() + ";num_shard_bits=3;high_pri_pool_ratio=0.5}",
+                "filter_policy=bloomfilter:10",
+                "partition_filters=true",
+                "cache_index_and_filter_blocks=true",
+                // Every read checks every file of level 0.
+                "pin_l0_filter_and_index_blocks_in_cache=true",
+                "pin_top_level_index_and_filter=true");
+        properties.setProperty("block_based_table_factory", "{" + String.join(";", tableFormat) + "}");
+        return properties;
     }
 
     static boolean isDiskFull(@Nullable Status status) {
@@ -279,12 +291,8 @@ final class StateDatabase {
     /** An export has no filters, like the last level that it will join. */
     private Options createExportOptions() {
         return configureCompression(instance.registerResource(new Options()))
-                .setTableFormatConfig(createTableFormat().setNoBlockCache(true));
-    }
-
-    private static BlockBasedTableConfig createTableFormat() {
-        return new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setIndexType(IndexType.kTwoLevelIndexSearch);
-    }
+                .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setIndexType(IndexType.kTwoLevelIndexSearch).setNoBlockCache(true));
+}
 
     private Options configureCompression(Options options) {
         return options.setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -297,15 +305,6 @@ final class StateDatabase {
     private void configureTables(Options options) {
         configureCompression(options)
                 // Nearly every read finds its row, so filters in the last level would cost memory and a read each.
-                .setOptimizeFiltersForHits(true)
-                .setTableFormatConfig(createTableFormat()
-                        .setBlockCache(instance.registerResource(new LRUCache(sizes.getCacheBytes(), 3, false, 0.5)))
-                        .setFilterPolicy(instance.registerResource(new BloomFilter(10)))
-                        .setPartitionFilters(true)
-                        .setCacheIndexAndFilterBlocks(true)
-
-                        // Every read checks every file of level 0.
-                        .setPinL0FilterAndIndexBlocksInCache(true)
-                        .setPinTopLevelIndexAndFilter(true));
+                .setOptimizeFiltersForHits(true);
     }
 }

@@ -179,9 +179,13 @@ final class StoreWriter {
                 database.moves.recordActivity();
             }
             views.recordPoints(points);
-            addPoints(batch, points);
+            List<Write.Point> addedPoints = addPoints(batch, points);
             monitor.recordWrite(batch.getDataSize(), countTablePrefixes(points));
             retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
+            // Only this thread starts a flush, so the failure keeps a wrong row off the disk, and a restart replays the log.
+            if (!WriteBatchCheck.containsPoints(batch.data(), addedPoints)) {
+                throw new IOException("a write changed in memory before it reached the store; check this machine's memory");
+            }
         }
     }
 
@@ -204,13 +208,16 @@ final class StoreWriter {
         return count;
     }
 
-    private void addPoints(WriteBatch batch, List<Write.Point> sortedPoints) throws RocksDBException {
+    /** Returns the points that it added: the first of each key. */
+    private List<Write.Point> addPoints(WriteBatch batch, List<Write.Point> sortedPoints) throws RocksDBException {
+List<Write.Point> addedPoints = new ArrayList<>(sortedPoints.size());
         Write.Point previous = null;
         for (Write.Point point : sortedPoints) {
             if (point.equals(previous)) {
                 continue;
             }
             previous = point;
+addedPoints.add(point);
             if (point.value() == null) {
                 batch.delete(point.key());
             } else {
@@ -218,6 +225,7 @@ final class StoreWriter {
                 batch.put(point.key(), point.value());
             }
         }
+return addedPoints;
     }
 
     private void addRangeDeletion(WriteBatch batch, KeyRange range) throws RocksDBException {

@@ -1,6 +1,7 @@
 package io.shardfence.storage.rocks;
 
 import io.shardfence.protocol.env.KeyRange;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.openhft.hashing.LongHashFunction;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,14 @@ sealed interface Write permits Write.Point, Write.RangeDeletion, Ingestion {
     /** Orders the writes of a process. It is unrelated to RocksDB's sequence numbers. */
     long index();
 
-    /** Its order and equality are those of its key, so it is its own hash map key. A deletion has no value. */
+    /** Its order and equality are those of its key, so it is its own hash map key. A deletion has no value. The checksum
+     * dates from its creation, for {@link WriteBatchCheck}. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Point(long index, byte[] key, byte @Nullable [] value) implements Write, Comparable<Point> {
+    record Point(long index, byte[] key, byte @Nullable [] value, int checksum) implements Write, Comparable<Point> {
+        Point(long index, byte[] key, byte @Nullable [] value) {
+            this(index, key, value, WriteBatchCheck.computeChecksum(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
+        }
+
         int getByteCount() {
             return key.length + (value == null ? 0 : value.length);
         }
