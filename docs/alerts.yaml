@@ -56,7 +56,7 @@ groups:
         expr: max(shardfence_scrub_conflicting_shards + shardfence_damaged_replicas) > 0
         for: 15m
         annotations:
-          summary: Replicas differ without a majority, or a damaged one gets no snapshot. `shardfence scrub status` names them.
+          summary: Rows cannot be read because their replicas differ, or a damaged one gets no snapshot. `shardfence scrub status` names them.
       - alert: ShardfenceReplicasDiffered
         expr: max(shardfence_scrub_saved_files) > 0
         annotations:

@@ -23,7 +23,7 @@ CI runs fresh seeds, so a stricter check that fails without a fault of the produ
 | Permanent faults begin after every replica has recovered | No | Otherwise a group has no recovered quorum, and waits: [stalls-7](../bugs/stalls-7.md), which no fix can end within promise 9. |
 | A replica change may remain beside a faulty node | No | Only if the topology has no successor. The fault then ends, and the change must finish. |
 | One wrong server at a time, and `--trust-disks` only on intact disks | No | These are the limits of promise 9. |
-| Seeded corruption is always detected | No | An undetected one is [memory-1](../../README.md#known-issues), which the checker would rightly report. `ScrubTest` scripts it. |
+| Seeded corruption is always detected | No | A flipped bit of a row is a seeded fault, which [row checksums](row-checksums.md) must hide. A missing row gives "not found", which the checker would rightly report, so `WrongRowTest` scripts it. |
 | A stop may take 31 s | No | The caller's clock includes the transit of the request and the reply. |
 | No repository, RocksDB, RESP or HTTP | No | They use real threads and I/O. [Other checks](../../docs/verification.md) cover them. |
 | `findsLostEntryWithoutRecoveryRule` skips seeds that stall | No | It plants a bug and must find a lost entry, so it hides no fault of the product. |

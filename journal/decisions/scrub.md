@@ -66,4 +66,5 @@ Saving is a second step over the same cursor, and only such a step can outvote. 
 The second step ends where the shortest digest ended, because a replica that lacks rows reads further, and its file would differ at the end for no reason. The rows go to JSON Lines files, not to the store:
 a file survives the rebuild, `diff` and `import` read it, and deleting it acknowledges the alert, all without a new command.
 
+[Disputed ranges](disputed-ranges.md) has what replaced the second step at the pass's own cursor, and the count of conflicts.
 [Damaged replicas](damaged-replicas.md) has what replaced "a restart is the only way to read the remaining rows".

@@ -8,7 +8,7 @@ A model that audited 0.5.0 listed these from reading. Each has a verdict here.
 | A damaged server with hundreds of groups never holds all offers at once | **Shown, and fixed.** See [below](#offers-of-many-groups). | Simulated |
 | A rebuild waits for its source's whole read; one shard without an intact peer blocks a server's rebuilds | Intended. Both keep what may be the last copy of a row, and the server's replicas are repaired elsewhere meanwhile. | Reading |
 | A flip in the donor's memory before the digest, or in an export's index before its block checksum | **The index is fixed.** The rest is the known issue [memory-1](../bugs/memory-1.md). | `TableWriterTest` |
-| A replica serves or copies a row that is wrong under a valid checksum | Not fixed: the known issue [memory-1](../bugs/memory-1.md). | `ScrubTest.rowThatIsWrongUnderAValidChecksumIsNeverServed` |
+| A replica serves or copies a row that is wrong under a valid checksum | **Fixed** later: [memory-1](../bugs/memory-1.md). | `ScrubTest.rowThatIsWrongUnderAValidChecksumIsNeverServed` |
 | A store is discarded on offers up to 15 s old | No protocol excludes it: both peers can as well be damaged just after the deletion. That is three wrong disks. The rules are now model-checked and simulated. | Reading; `replacement.pml`, `IntactCopiesTest` |
 | A torn write damages bytes outside itself | **Fixed** for pages of 4 KiB: [torn-1](../bugs/torn-1.md). | `PowerFailureTest` |
 | `dense-damage` misses its liveness limit | Not reproduced. Seeds 1, 2 and 3 passed on a busy machine, with 9 to 114 flips in exports alone. The cause of the failure in 0.4 is still unknown, and CI does not run the scenario. | Three runs on real processes |

@@ -27,6 +27,9 @@ public final class ScrubText {
         if (scrub.getOutvotedReplicaCount() > 0) {
             text.append("; replicas that differed and were rebuilt: " + scrub.getOutvotedReplicaCount());
         }
+        if (scrub.getCopyMismatchCount() > 0) {
+            text.append("; batches of moves that a second replica did not confirm: " + scrub.getCopyMismatchCount());
+        }
         scrub.getProblemsList().forEach(problem -> text.append("\n  " + Text.escapeUnprintable(problem)));
         if (scrub.getSavedFileCount() > 0) {
             text.append("\n  rows that differed between replicas are saved in "

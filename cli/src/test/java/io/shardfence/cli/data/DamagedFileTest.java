@@ -8,13 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.shardfence.api.data.ShardfenceClient;
 import io.shardfence.cli.fixture.FaultyDisk;
 import io.shardfence.cli.fixture.TestCluster;
-import io.shardfence.config.ClusterFile;
 import io.shardfence.protocol.Positions;
-import io.shardfence.protocol.env.KeyRange;
 import io.shardfence.protocol.wire.ShardSummary;
-import io.shardfence.raft.RaftHost;
-import io.shardfence.storage.directory.DataDirectory;
-import io.shardfence.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,7 +19,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -196,21 +190,7 @@ class DamagedFileTest {
     }
 
     private void deleteRowSilently(String node, String key) throws IOException {
-        cluster.killNode(node);
-        ClusterFile file = ClusterFile.load(cluster.getDirectory().resolve("cluster.yaml"));
-        try (DataDirectory directory = DataDirectory.open(file, file.getNode(node));
-                RocksStateStore store = directory.openStateStore(Runnable::run)) {
-            List<byte[]> storedKeys = new ArrayList<>();
-            KeyRange range = RaftHost.getGroupRange(1);
-            store.scan(range.start(), range.end(), (storedKey, value) -> storedKeys.add(storedKey));
-            storedKeys.stream()
-                    .filter(storedKey -> new String(storedKey, ISO_8859_1).endsWith(key))
-                    .forEach(store::delete);
-            CompletableFuture<Boolean> flushed = new CompletableFuture<>();
-            store.flush(() -> flushed.complete(true));
-            flushed.join();
-        }
-        cluster.getLocalCluster().startNode(node);
+        StoredRows.deleteRow(cluster, node, 1, key);
         TestCluster.waitUntil(
                 "every replica is usable",
                 () -> cluster.getAdmin().checkHealth().getOk());

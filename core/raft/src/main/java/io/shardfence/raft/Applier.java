@@ -27,6 +27,7 @@ final class Applier {
     private long appliedIndex;
     private long savedIndex;
     private long retainedIndex;
+    private long expeditedIndex;
     private boolean reportedLeading;
     private boolean reportedTransferring;
     private int reportedLeader;
@@ -122,6 +123,15 @@ final class Applier {
     void resume() {
         paused = false;
         host.turns.requestApply(group);
+    }
+
+    void expedite(long index) {
+        expeditedIndex = index;
+        host.turns.requestApply(group);
+    }
+
+    boolean isExpedited() {
+        return appliedIndex < expeditedIndex;
     }
 
     void requestRebuild() {

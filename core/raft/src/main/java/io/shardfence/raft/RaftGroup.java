@@ -291,6 +291,11 @@ final class RaftGroup implements Replica {
     }
 
     @Override
+    public void expediteApply(long index) {
+        applier.expedite(index);
+    }
+
+    @Override
     public void resumeApplying() {
         applier.resume();
     }
@@ -401,7 +406,7 @@ final class RaftGroup implements Replica {
                 // A later recovery then need not wait for the voters of the previous membership.
                 saveState();
             }
-            if (mayDelayApply) {
+            if (mayDelayApply && !applier.isExpedited()) {
                 host.turns.requestDelayedApply(this);
             } else {
                 host.turns.requestApply(this);

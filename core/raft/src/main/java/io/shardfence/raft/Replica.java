@@ -97,6 +97,9 @@ public interface Replica {
     /** Returns whether this replica leads, and no quorum can commit without a voter whose disk is nearly full. */
     boolean lacksQuorumWithSpace();
 
+    /** Applies the entries up to {@code index} as soon as they commit, without the delay in which a follower collects them. */
+    default void expediteApply(long index) {}
+
     /** Ends a pause that {@link StateMachine#prepare} began. Nothing is applied within the call. */
     void resumeApplying();
 

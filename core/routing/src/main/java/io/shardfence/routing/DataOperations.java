@@ -3,6 +3,7 @@ package io.shardfence.routing;
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.Transactions;
@@ -429,6 +430,10 @@ final class DataOperations {
             case RESULT_CODE_CHECKSUM_MISMATCH ->
                 retryOperation(
                         operation, "received a request that does not match its checksum", MIN_SWEEP_INTERVAL_MS, nowMs);
+            case RESULT_CODE_COMPARING_REPLICAS ->
+                retryOperation(operation, Disputes.describeRefusal(result.getCode()), OVERLOAD_BACKOFF_MS, nowMs);
+            case RESULT_CODE_REPLICAS_DIFFER ->
+                failOperation(operation, Status.UNAVAILABLE, Disputes.describeRefusal(result.getCode()));
             case RESULT_CODE_STALE_EPOCH -> onStaleEpoch(operation, nowMs);
             case RESULT_CODE_UNAVAILABLE -> onUnavailable(operation, result, nowMs);
             case RESULT_CODE_UNCONFIRMED -> {

@@ -1,5 +1,6 @@
 package io.shardfence.routing;
 
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Environment;
@@ -137,6 +138,8 @@ final class ShardQueries {
                     }
                 }
                 case RESULT_CODE_RESTORE_FENCE -> failCall(reply.getCode(), Restores.describeRefusal(restoreToken));
+                case RESULT_CODE_REPLICAS_DIFFER ->
+                    failCall(ResultCode.RESULT_CODE_UNAVAILABLE, Disputes.describeRefusal(reply.getCode()));
                 case RESULT_CODE_INVALID -> failCall(reply.getCode(), "refused the query as invalid");
                 case RESULT_CODE_SNAPSHOT_EXPIRED -> failCall(reply.getCode(), "no longer has the open snapshot");
                 default -> {

@@ -19,6 +19,7 @@ import io.shardfence.shard.state.RecentChanges;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -152,11 +153,12 @@ final class CopySender {
 
     /** Continues a copy that an earlier leader began, without granting its writes a new credit. */
     void takeOverCopy() {
+        // A guessed batch would wait for its confirmation, even if the copy is frozen.
+        probeNeeded = true;
         if (isActive()) {
             tableSizeLimit.onInterruption();
         }
         if (isActive() && copy.getChangeByteCount() > writeCredit.getInitialBytes()) {
-            probeNeeded = true;
             awaitsTakeoverCursor = true;
             recipientGraceEndMs = server.getNowMs() + RECIPIENT_GRACE_MS;
         }
@@ -187,6 +189,7 @@ final class CopySender {
                 .setAwaitingCredit(recipientWait == CopyWaitReason.COPY_WAIT_REASON_NONE
                         && !probeNeeded
                         && !isFailing()
+                        && !isDisputed()
                         && (requests.isEmpty()
                                 ? !source.isComplete(cursor) || !copy.sendsChanges()
                                 : isScanningTables()));
@@ -432,6 +435,8 @@ final class CopySender {
         if (!isActive() || recipientWait != CopyWaitReason.COPY_WAIT_REASON_NONE) {
             return isActive() ? recipientWait : CopyWaitReason.COPY_WAIT_REASON_NONE;
 
+        } else if (isDisputed()) {
+            return CopyWaitReason.COPY_WAIT_REASON_DONOR_REPLICAS_DIFFER;
         } else if (isFailing()) {
             return CopyWaitReason.COPY_WAIT_REASON_BATCHES_FAILING;
         } else if (isDelayingWrites()) {
@@ -442,14 +447,19 @@ final class CopySender {
         return isThrottleOpen() ? CopyWaitReason.COPY_WAIT_REASON_QUEUED : CopyWaitReason.COPY_WAIT_REASON_THROTTLED;
     }
 
+    private boolean isDisputed() {
+        return CopySource.isScanning(cursor) && source.isDisputed();
+    }
+
     private boolean canSend() {
         return buildRelease == null && server.getNowMs() >= retryTimeMs && !requests.isFull();
     }
 
     private boolean hasBatchDue() {
         return switch (getState()) {
-            case SCANNING_ROWS -> isThrottleOpen();
-            case SCANNING_TABLES -> isThrottleOpen() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
+            case SCANNING_ROWS -> isThrottleOpen() && !isDisputed();
+            case SCANNING_TABLES ->
+                isThrottleOpen() && !isDisputed() && (requests.isEmpty() || !tableSizeLimit.isInterrupted());
             case CATCHING_UP -> hasChangesDue() && isThrottleOpen();
             default -> false;
         };
@@ -474,7 +484,7 @@ final class CopySender {
             return;
         }
         if (source.needsTable(cursor)) {
-            buildTable();
+            buildScanBatch(true, getMaxBatchBytes(true), server.copyScheduler().reserveTable(getRecipient()));
             return;
         }
         int maxBytes = getMaxBatchBytes(false);
@@ -484,21 +494,24 @@ final class CopySender {
                         cursor.getAwaitsConfirmation()
                                 ? 0
                                 : REQUEST_OVERHEAD_BYTES + Math.min(maxBytes, expectedBytes));
-        source.buildBatch(cursor, maxBytes, beginBuild(0, release));
+        if (CopySource.isScanning(cursor)) {
+            buildScanBatch(false, maxBytes, release);
+        } else {
+            source.buildBatch(cursor, maxBytes, beginBuild(0, () -> true, release));
+        }
     }
 
-    private void buildTable() {
-        Runnable releaseTable = server.copyScheduler().reserveTable(getRecipient());
-        ExportDelegator.Export export = delegator.openExport();
-        Consumer<@Nullable CopyBatch> onBatch = beginBuild(export.isDelegated() ? export.node : 0, () -> {
+    private void buildScanBatch(boolean usesTable, int maxBytes, Runnable releaseReservation) {
+        ExportDelegator.Export export = delegator.openExport(usesTable);
+        Consumer<@Nullable CopyBatch> onBatch = beginBuild(export.getFollowerNode(), export::needsBackoff, () -> {
             export.close();
-            releaseTable.run();
+            releaseReservation.run();
         });
-        export.buildBatch(copy, source, cursor, getMaxBatchBytes(true), onBatch);
+        export.buildBatch(copy, source, cursor, maxBytes, onBatch);
     }
 
     /** Returns the callback that sends the batch. {@code exporterNode} is 0 unless a follower builds it. */
-    private Consumer<@Nullable CopyBatch> beginBuild(int exporterNode, Runnable release) {
+    private Consumer<@Nullable CopyBatch> beginBuild(int exporterNode, BooleanSupplier needsBackoff, Runnable release) {
         buildRelease = release;
         long changeCount = copy.getChangeCount();
         boolean isFromCache = acceptedCursor.getScanComplete() && source.hasCachedChanges(cursor);
@@ -509,7 +522,8 @@ final class CopySender {
                 if (exporterNode == 0) {
                     recordFailedBatch();
                 }
-                retryTimeMs = server.getNowMs() + (exporterNode == 0 ? DISK_FULL_BACKOFF_MS : 0);
+                retryTimeMs =
+                        server.getNowMs() + (needsBackoff.getAsBoolean() ? DISK_FULL_BACKOFF_MS : REFUSAL_BACKOFF_MS);
             } else {
                 cursor = batch.getTo();
                 // A new leader's first batch is a guess, which must not evict the changes that the recipient lacks.

@@ -1,24 +1,37 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.protocol.wire.ExportRequest;
+import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ShardProbe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Spreads a donor's exports over its replicas, of which the leader is the busiest. See journal/decisions/follower-exports.md. */
+/**
+ * A donor leader's side of the batches of a scan. Two replicas read each batch as of one log entry, and it is sent only if their
+ * digests are equal, as in confirmation.pml. Table files are spread over the replicas, of which the leader is the busiest. See
+ * journal/decisions/copy-confirmation.md and journal/decisions/follower-exports.md.
+ */
 final class ExportDelegator {
+    private static final Logger LOG = LoggerFactory.getLogger(ExportDelegator.class);
     private static final long POLL_INTERVAL_MS = 200;
     private static final long REPLY_TIMEOUT_MS = 1_000;
 
@@ -27,129 +40,318 @@ final class ExportDelegator {
 
     private final ServerContext server;
     private final Replica replica;
-    private final ExporterSelector selector;
-    private final Long2ObjectLinkedOpenHashMap<Export> delegatedExports = new Long2ObjectLinkedOpenHashMap<>();
+    private final Proposals proposals;
+    private final IntSupplier ownOrigin;
+    private final Consumer<Dispute> onMismatch;
+    private final int ownNode;
+    private final ExporterSelector exporters;
+    private final ConfirmerSelector confirmers;
+    private final Long2ObjectLinkedOpenHashMap<Export> loggedExports = new Long2ObjectLinkedOpenHashMap<>();
     private long pollTimeMs = Long.MIN_VALUE;
 
-    ExportDelegator(ServerContext server, Replica replica) {
+    ExportDelegator(
+            ServerContext server,
+            Replica replica,
+            Proposals proposals,
+            IntSupplier ownOrigin,
+            Consumer<Dispute> onMismatch) {
         this.server = server;
         this.replica = replica;
-        selector = new ExporterSelector(server.env().nodeId(), server::getNowMs);
+        this.proposals = proposals;
+        this.ownOrigin = ownOrigin;
+        this.onMismatch = onMismatch;
+        ownNode = server.env().nodeId();
+        exporters = new ExporterSelector(ownNode, server::getNowMs);
+        confirmers = new ConfirmerSelector(ownNode, server::getNowMs);
     }
 
-    /** Chooses the replica for the next table file. The estimates of jobs assume that the leader's rate limit applies. */
-    Export openExport() {
-        return new Export(selector.selectNode(replica.describeMembers().stream()
-                .filter(member -> member.getState() == ReplicaState.REPLICA_STATE_USABLE
-                        && !server.pacer().hasRateLimit())
-                .map(MemberHealth::getNode)
-                .toList()));
+    /** Chooses the replicas for the next batch. The estimates of jobs assume that the leader's rate limit applies. */
+    Export openExport(boolean usesTable) {
+        List<MemberHealth> members = replica.describeMembers();
+        int exporterNode = usesTable
+                ? exporters.selectNode(members.stream()
+                        .filter(member -> member.getState() == ReplicaState.REPLICA_STATE_USABLE
+                                && !server.pacer().hasRateLimit())
+                        .map(MemberHealth::getNode)
+                        .toList())
+                : ownNode;
+        return new Export(
+                usesTable,
+                exporterNode,
+                server.rules().confirmsScans() ? confirmers.selectNode(exporterNode, members) : 0);
     }
 
     /** Records that a recipient refused a file of {@code node}, which it may have failed to fetch. */
     void onFileRefused(int node) {
-        selector.avoidNode(node, ExporterSelector.RETRY_INTERVAL_MS);
+        exporters.avoidNode(node, ExporterSelector.RETRY_INTERVAL_MS);
     }
 
-    void onReply(ExportReply reply) {
-        Export export = delegatedExports.get(reply.getExportId());
+    void onReply(int peer, ExportReply reply) {
+        Export export = loggedExports.get(reply.getExportId());
         if (export != null) {
-            export.replyDeadlineMs =
-                    Math.min(export.startTimeMs + BUILD_TIMEOUT_MS, server.getNowMs() + REPLY_TIMEOUT_MS);
-            if (reply.hasBatch()) {
-                export.endDelegatedBuild(reply.getBatch());
-            } else if (reply.getRefused()) {
-                selector.avoidNode(export.node, POLL_INTERVAL_MS);
-                export.endDelegatedBuild(null);
-            }
+            export.listReaders().stream()
+                    .filter(reader -> reader.node == peer)
+                    .forEach(reader -> export.onReply(reader, reply));
         }
     }
 
     void onTick() {
         long nowMs = server.getNowMs();
-        if (delegatedExports.isEmpty() || nowMs < pollTimeMs) {
-            return;
-        }
-        pollTimeMs = nowMs + POLL_INTERVAL_MS;
-        delegatedExports.values().forEach(Export::sendRequest);
-        for (Export export : List.copyOf(delegatedExports.values())) {
-            if (export.onDelegatedBatch != null && nowMs >= export.replyDeadlineMs) {
-                selector.avoidNode(export.node, ExporterSelector.RETRY_INTERVAL_MS);
-                export.endDelegatedBuild(null);
-            }
+        if (!loggedExports.isEmpty() && nowMs >= pollTimeMs) {
+            pollTimeMs = nowMs + POLL_INTERVAL_MS;
+            List.copyOf(loggedExports.values()).forEach(export -> export.pollFollowers(nowMs));
         }
     }
 
-    /** One table file on {@link #node}, from its start until the recipient no longer needs it. */
-    final class Export {
+    /** One replica's part of an export. */
+    private static final class Reader {
         final int node;
-        private final long startTimeMs = server.getNowMs();
-        private final ExportRequest.Builder request = ExportRequest.newBuilder();
-        private @Nullable Consumer<@Nullable CopyBatch> onDelegatedBatch;
-        private long replyDeadlineMs = startTimeMs + REPLY_TIMEOUT_MS;
 
-        private Export(int node) {
+        @Nullable
+        CopyBatch batch;
+
+        long replyDeadlineMs;
+
+        Reader(int node) {
             this.node = node;
         }
+    }
 
-        boolean isDelegated() {
-            return node != server.env().nodeId();
+    /** One batch, from its start until the recipient no longer needs its file. */
+    final class Export {
+        private final boolean usesTable;
+        private final Reader exporter;
+        private final @Nullable Reader confirmer;
+        private final long id = server.env().random().nextLong();
+        private final long startTimeMs = server.getNowMs();
+
+        /** Present until the result is delivered. */
+        private @Nullable Build build;
+
+        /** Of the step's entry, or 0 until this replica has applied it. */
+        private long index;
+
+        private int shard;
+        private long changeCount;
+        private boolean needsBackoff;
+
+        private record Build(Copy copy, CopySource source, Consumer<@Nullable CopyBatch> onBatch) {}
+
+        private Export(boolean usesTable, int exporterNode, int confirmerNode) {
+            this.usesTable = usesTable;
+            exporter = new Reader(exporterNode);
+            confirmer = confirmerNode == 0 ? null : new Reader(confirmerNode);
         }
 
-        /** As {@link CopySource#buildBatch}. */
+        /** Returns the follower that holds the file, or 0 if the leader builds the batch. */
+        int getFollowerNode() {
+            return exporter.node == ownNode ? 0 : exporter.node;
+        }
+
+        /** Returns whether the leader's own read failed or the replicas differed, so that an immediate retry would not help. */
+        boolean needsBackoff() {
+            return needsBackoff;
+        }
+
+        /** As {@link CopySource#buildBatch}. The batch is also null if it was not confirmed. */
         void buildBatch(
                 Copy copy, CopySource source, CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onBatch) {
-            if (!isDelegated()) {
-                source.buildBatch(from, maxBytes, onBatch);
+            if (confirmer == null && exporter.node == ownNode) {
+                source.buildBatch(from, maxBytes, batch -> {
+                    needsBackoff = batch == null;
+                    onBatch.accept(batch);
+                });
                 return;
             }
-            long changeCount = copy.getChangeCount();
-            onDelegatedBatch = batch -> onBatch.accept(batch == null ? null : limitChangeCount(batch, changeCount));
-            request.setShard(copy.getDirective().getDonor())
-                    .setExportId(server.env().random().nextLong())
+            build = new Build(copy, source, onBatch);
+            shard = copy.getDirective().getDonor();
+            ExportStep step = ExportStep.newBuilder()
+                    .setExportId(id)
                     .setCopyId(copy.getId())
-                    .setAppliedIndex(replica.getAppliedIndex())
-                    .setLeadershipId(replica.getAppliedLeadershipId())
                     .setFrom(from)
-                    .setMaxBytes(maxBytes);
-            delegatedExports.put(request.getExportId(), this);
-            replica.announceCommitIndex();
-            sendRequest();
+                    .setMaxBytes(maxBytes)
+                    .setUsesTable(usesTable)
+                    .setLeaderNode(ownNode)
+                    .setExporterNode(exporter.node)
+                    .setConfirmerNode(confirmer == null ? 0 : confirmer.node)
+                    .build();
+            loggedExports.put(id, this);
+            Proposals.Listener listener = new Proposals.Listener() {
+                @Override
+                public void onEntryApplied(boolean accepted) {
+                    startReads(step);
+                }
+            };
+            if (!proposals.proposeEntry(ShardEntry.newBuilder().setExportStep(step), listener)) {
+                failBuild();
+            }
         }
 
         void close() {
-            selector.recordEnd(node, server.getNowMs() - startTimeMs);
-            onDelegatedBatch = null;
-            if (isDelegated()) {
-                delegatedExports.remove(request.getExportId());
-                request.setReleased(true);
-                sendRequest();
+            if (usesTable) {
+                exporters.recordEnd(exporter.node, server.getNowMs() - startTimeMs);
+            }
+            discardBuild();
+            if (loggedExports.remove(id) != null) {
+                listFollowersInUse().forEach(reader -> sendRequest(reader, true));
             }
         }
 
-        private void endDelegatedBuild(@Nullable CopyBatch batch) {
-            Consumer<@Nullable CopyBatch> callback = onDelegatedBatch;
-            if (callback == null) {
+        private void startReads(ExportStep step) {
+            Build running = build;
+            if (running == null) {
                 return;
             }
-            onDelegatedBatch = null;
-            request.clearFrom();
-            if (batch != null) {
+            index = replica.getAppliedIndex();
+            changeCount = running.copy().getChangeCount();
+            replica.announceCommitIndex();
+            for (Reader reader : listFollowersInUse()) {
+                // Such a confirmer was chosen for lack of a better one, and may need longer to apply its backlog.
+                boolean isLastResort = reader.equals(confirmer) && confirmers.hasFailedRecently(reader.node);
+                reader.replyDeadlineMs = server.getNowMs() + (isLastResort ? BUILD_TIMEOUT_MS : REPLY_TIMEOUT_MS);
+                sendRequest(reader, false);
+            }
+            listReaders().stream()
+                    .filter(reader -> reader.node == ownNode)
+                    .forEach(reader -> running.source()
+                            .readStep(step, reader.equals(exporter), batch -> onOwnRead(reader, batch)));
+            finishIfRead();
+        }
+
+        private void onOwnRead(Reader reader, @Nullable CopyBatch batch) {
+            needsBackoff = batch == null;
+            if (batch == null) {
+                failBuild();
+            } else {
+                recordBatch(reader, batch, ownOrigin.getAsInt());
+            }
+        }
+
+        private void onReply(Reader reader, ExportReply reply) {
+            reader.replyDeadlineMs = Math.min(startTimeMs + BUILD_TIMEOUT_MS, server.getNowMs() + REPLY_TIMEOUT_MS);
+            if (build == null || reader.batch != null) {
+                return;
+            } else if (reply.hasBatch()) {
+                recordBatch(reader, reply.getBatch(), reply.getOriginNode());
+            } else if (reply.getRefused()) {
+                failOnFollower(reader, POLL_INTERVAL_MS);
+            }
+        }
+
+        private void pollFollowers(long nowMs) {
+            if (index == 0) {
+                return;
+            }
+            List<Reader> followers = listFollowersInUse();
+            followers.forEach(reader -> sendRequest(reader, false));
+            followers.stream()
+                    .filter(reader -> build != null && reader.batch == null && nowMs >= reader.replyDeadlineMs)
+                    .findFirst()
+                    .ifPresent(reader -> failOnFollower(reader, ExporterSelector.RETRY_INTERVAL_MS));
+        }
+
+        private void recordBatch(Reader reader, CopyBatch batch, int originNode) {
+            reader.batch = batch;
+            confirmers.recordOrigin(reader.node, originNode);
+            finishIfRead();
+        }
+
+        private void finishIfRead() {
+            Build running = build;
+            CopyBatch batch = exporter.batch;
+            if (running == null || index == 0 || batch == null || (confirmer != null && confirmer.batch == null)) {
+                return;
+            }
+            if (confirmer != null && !checkConfirmation(running, batch, confirmer)) {
+                failBuild();
+                return;
+            }
+            if (exporter.node != ownNode) {
                 server.env().tracer().hitProbe(ShardProbe.FOLLOWER_EXPORTED);
             }
-            callback.accept(batch);
+            build = null;
+            // The leader sends the later changes, so its count decides where they begin.
+            running.onBatch()
+                    .accept(batch.toBuilder()
+                            .setTo(batch.getTo().toBuilder()
+                                    .setChangeCount(
+                                            Math.min(changeCount, batch.getTo().getChangeCount())))
+                            .build());
         }
 
-        private void sendRequest() {
-            server.send(node, Lane.DATA, Envelope.newBuilder().setExportRequest(request));
+        private boolean checkConfirmation(Build running, CopyBatch batch, Reader second) {
+            CopyBatch digest = Objects.requireNonNull(second.batch);
+            if (batch.getScanDigest() != digest.getScanDigest()
+                    || !batch.getTo().getScanCursor().equals(digest.getTo().getScanCursor())) {
+                Dispute range = running.source().getScannedRange(batch, digest);
+                LOG.error(
+                        "shard={} copy={} does not send its rows after position {}, because node={} and node={} differ in them; the scrub will find the wrong replica",
+                        shard,
+                        running.copy().getId(),
+                        Positions.formatHex(range.getFrom().getPosition()),
+                        exporter.node,
+                        second.node);
+                onMismatch.accept(range);
+                needsBackoff = true;
+                return false;
+            }
+            int bestNode = confirmers.selectNode(exporter.node, replica.describeMembers());
+            if (confirmers.haveSameOrigin(exporter.node, second.node)
+                    && bestNode != 0
+                    && !confirmers.haveSameOrigin(exporter.node, bestNode)) {
+                return false;
+            }
+            server.env().tracer().hitProbe(ShardProbe.SCAN_CONFIRMED);
+            return true;
         }
-    }
 
-    /** The follower may have applied more than the leader. Changes that the scan has already seen are then sent again. */
-    private static CopyBatch limitChangeCount(CopyBatch batch, long changeCount) {
-        CopyCursor to = batch.getTo();
-        return batch.toBuilder()
-                .setTo(to.toBuilder().setChangeCount(Math.min(changeCount, to.getChangeCount())))
-                .build();
+        private void failOnFollower(Reader reader, long avoidanceMs) {
+            exporters.avoidNode(reader.node, avoidanceMs);
+            if (reader.equals(confirmer)) {
+                confirmers.recordFailure(reader.node);
+            }
+            failBuild();
+        }
+
+        private void failBuild() {
+            Build running = build;
+            discardBuild();
+            if (running != null) {
+                running.onBatch().accept(null);
+            }
+        }
+
+        private void discardBuild() {
+            if (build != null) {
+                build.source().cancelBuild();
+                build = null;
+                if (exporter.node == ownNode && exporter.batch != null && exporter.batch.hasTable()) {
+                    server.tableFiles().deleteExport(exporter.batch.getTable().getId());
+                }
+            }
+        }
+
+        private List<Reader> listReaders() {
+            return confirmer == null ? List.of(exporter) : List.of(exporter, confirmer);
+        }
+
+        /** A confirmer keeps its digest only in case its reply is lost, so it needs no request after that has arrived. */
+        private List<Reader> listFollowersInUse() {
+            return listReaders().stream()
+                    .filter(reader -> reader.node != ownNode && (reader.equals(exporter) || reader.batch == null))
+                    .toList();
+        }
+
+        private void sendRequest(Reader reader, boolean released) {
+            server.send(
+                    reader.node,
+                    Lane.DATA,
+                    Envelope.newBuilder()
+                            .setExportRequest(ExportRequest.newBuilder()
+                                    .setShard(shard)
+                                    .setExportId(id)
+                                    .setIndex(index)
+                                    .setReleased(released)));
+        }
     }
 }

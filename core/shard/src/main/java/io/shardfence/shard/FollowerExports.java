@@ -5,71 +5,84 @@ import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;
 import io.shardfence.protocol.wire.ExportRequest;
+import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.raft.RaftHost;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.Copy;
 import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The table files that a donor's follower exports for its leader's {@link ExportDelegator}. */
+/** The batches that a donor's follower exports or digests for its leader's {@link ExportDelegator}. */
 final class FollowerExports {
-    /** An export is deleted this long after the last request for it. */
+    /** An export is deleted this long after its entry, or after the last request for it. */
     private static final long LEASE_MS = 3_000;
+
+    /** Bounds the reads that a follower starts while it applies a backlog of steps which the leader has given up. */
+    private static final int MAX_READ_COUNT = 1_024;
 
     private final ServerContext server;
     private final ShardState state;
     private final Replica replica;
+    private final IntSupplier ownOrigin;
     private final Long2ObjectLinkedOpenHashMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
+    private int readCount;
 
-    /** The least index that a waiting export needs applied. */
-    private long awaitedIndex = Long.MAX_VALUE;
-
-    FollowerExports(ServerContext server, ShardState state, Replica replica) {
+    FollowerExports(ServerContext server, ShardState state, Replica replica, IntSupplier ownOrigin) {
         this.server = server;
         this.state = state;
         this.replica = replica;
+        this.ownOrigin = ownOrigin;
     }
 
-    void onRequest(int peer, ExportRequest request, long appliedIndex) {
-        Export export = exports.get(request.getExportId());
-        if (request.getReleased()) {
-            if (export != null) {
-                deleteExport(export);
-            }
-        } else if (export != null) {
-            export.expiryTimeMs = server.getNowMs() + LEASE_MS;
-            if (export.source != null) {
-                sendReply(export, false);
-            }
-        } else if (request.hasFrom()) {
-            addExport(new Export(peer, request, server.getNowMs() + LEASE_MS));
-            startExports(appliedIndex);
-        }
-    }
-
-    /** Starts the exports for which the state is now as recent as the leader's was. */
-    void startExports(long appliedIndex) {
-        if (appliedIndex < awaitedIndex) {
+    /** Must run while the step's entry is applied, so that both of its replicas read the same state. */
+    void applyStep(ExportStep step) {
+        int ownNode = server.env().nodeId();
+        boolean isExporter = step.getExporterNode() == ownNode;
+        if (step.getLeaderNode() == ownNode
+                || step.getLeaderNode() != replica.getLeader()
+                || (!isExporter && step.getConfirmerNode() != ownNode)) {
             return;
         }
-        awaitedIndex = Long.MAX_VALUE;
-        for (Export export : List.copyOf(exports.values())) {
-            if (appliedIndex < export.request.getAppliedIndex()) {
-                awaitedIndex = Math.min(awaitedIndex, export.request.getAppliedIndex());
-            } else if (export.source == null) {
-                startExport(export);
-            }
+        Copy copy = state.getCopies().findById(step.getCopyId());
+        if (!CopySenders.needsSender(copy)
+                || readCount == MAX_READ_COUNT
+                || (isExporter && !server.copyScheduler().reserveFollowerExport())) {
+            sendReply(step, ExportReply.newBuilder().setRefused(true));
+            return;
+        }
+        int recipient = Objects.requireNonNull(copy).getDirective().getRecipient();
+        Export export = new Export(
+                step,
+                isExporter,
+                new CopySource(state, copy, RaftHost.getGroupPrefix(recipient), 0),
+                server.getNowMs() + LEASE_MS);
+        exports.put(step.getExportId(), export);
+        readCount++;
+        export.source.readStep(step, isExporter, batch -> endRead(export, batch));
+    }
+
+    void onRequest(ExportRequest request) {
+        Export export = exports.get(request.getExportId());
+        if (export == null) {
+            replica.expediteApply(request.getIndex());
+        } else if (request.getReleased()) {
+            deleteExport(export);
+        } else {
+            export.expiryTimeMs = server.getNowMs() + LEASE_MS;
+            sendState(export);
         }
     }
 
     void deleteExpired(long nowMs) {
         if (!exports.isEmpty()) {
-            List.copyOf(exports.values()).stream()
-                    .filter(export -> nowMs >= export.expiryTimeMs || !CopySenders.needsSender(findCopy(export)))
+            exports.values().stream()
+                    .filter(export -> nowMs >= export.expiryTimeMs
+                            || !CopySenders.needsSender(state.getCopies().findById(export.step.getCopyId())))
+                    .toList()
                     .forEach(this::deleteExport);
         }
     }
@@ -78,75 +91,58 @@ final class FollowerExports {
         deleteExpired(Long.MAX_VALUE);
     }
 
-    private void addExport(Export export) {
-        if (server.copyScheduler().reserveFollowerExport()) {
-            exports.put(export.request.getExportId(), export);
-            awaitedIndex = Math.min(awaitedIndex, export.request.getAppliedIndex());
-        } else {
-            sendReply(export, true);
-        }
-    }
-
-    private @Nullable Copy findCopy(Export export) {
-        return state.getCopies().findById(export.request.getCopyId());
-    }
-
-    private void startExport(Export export) {
-        Copy copy = findCopy(export);
-        if (!CopySenders.needsSender(copy) || replica.getAppliedLeadershipId() != export.request.getLeadershipId()) {
-            endBuild(export, null);
-            return;
-        }
-        int recipient = Objects.requireNonNull(copy).getDirective().getRecipient();
-        export.source = new CopySource(state, copy, RaftHost.getGroupPrefix(recipient), 0);
-        export.source.buildBatch(
-                export.request.getFrom(), export.request.getMaxBytes(), batch -> endBuild(export, batch));
-    }
-
-    private void endBuild(Export export, @Nullable CopyBatch batch) {
-        export.batch = batch;
-        sendReply(export, batch == null);
+    private void endRead(Export export, @Nullable CopyBatch batch) {
         if (batch == null) {
+            sendReply(export.step, ExportReply.newBuilder().setRefused(true));
             deleteExport(export);
+        } else {
+            readCount--;
+            export.batch = batch;
+            sendState(export);
         }
     }
 
-    private void sendReply(Export export, boolean refused) {
-        ExportReply.Builder reply = ExportReply.newBuilder()
-                .setShard(state.getShard())
-                .setExportId(export.request.getExportId())
-                .setRefused(refused);
-        if (export.batch != null) {
-            reply.setBatch(export.batch);
-        }
-        server.send(export.peer, Lane.DATA, Envelope.newBuilder().setExportReply(reply));
+    private void sendState(Export export) {
+        ExportReply.Builder reply = ExportReply.newBuilder();
+        sendReply(
+                export.step,
+                export.batch == null ? reply : reply.setBatch(export.batch).setOriginNode(ownOrigin.getAsInt()));
+    }
+
+    private void sendReply(ExportStep step, ExportReply.Builder reply) {
+        server.send(
+                step.getLeaderNode(),
+                Lane.DATA,
+                Envelope.newBuilder()
+                        .setExportReply(reply.setShard(state.getShard()).setExportId(step.getExportId())));
     }
 
     private void deleteExport(Export export) {
-        exports.remove(export.request.getExportId());
-        server.copyScheduler().releaseFollowerExport();
-        if (export.source != null) {
-            export.source.cancelBuild();
+        exports.remove(export.step.getExportId());
+        export.source.cancelBuild();
+        if (export.isExporter) {
+            server.copyScheduler().releaseFollowerExport();
         }
-        if (export.batch != null && export.batch.hasTable()) {
+        if (export.batch == null) {
+            readCount--;
+        } else if (export.batch.hasTable()) {
             server.tableFiles().deleteExport(export.batch.getTable().getId());
         }
     }
 
     private static final class Export {
-        final int peer;
-        final ExportRequest request;
+        final ExportStep step;
+        final boolean isExporter;
+        final CopySource source;
         long expiryTimeMs;
-
-        @Nullable
-        CopySource source;
 
         @Nullable
         CopyBatch batch;
 
-        Export(int peer, ExportRequest request, long expiryTimeMs) {
-            this.peer = peer;
-            this.request = request;
+        Export(ExportStep step, boolean isExporter, CopySource source, long expiryTimeMs) {
+            this.step = step;
+            this.isExporter = isExporter;
+            this.source = source;
             this.expiryTimeMs = expiryTimeMs;
         }
     }

@@ -1,5 +1,6 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.Transactions;
@@ -208,7 +209,7 @@ final class OperationHandler {
             return;
         }
         RowAddress row = locateRow(pending);
-        if (!checkAccess(pending, row)) {
+        if (!checkAccess(pending, row) || !checkDisputes(pending, row)) {
             return;
         }
         if (pending.isRead()) {
@@ -293,6 +294,19 @@ final class OperationHandler {
             server.replies().sendResult(pending, hint == null ? result : result.setOwnerShard(hint.owner()));
         }
         return access == Access.SERVE;
+    }
+
+    /** Refuses an operation whose result would depend on the leader. A plain SET or a DEL is how an operator ends a difference. */
+    private boolean checkDisputes(PendingOperation pending, RowAddress row) {
+        if (state.getScrub().getDisputesCount() == 0 || WriteActions.isUnconditional(pending.operation())) {
+            return true;
+        }
+        ResultCode refusal =
+                Disputes.findRefusal(state.getScrub(), Disputes.createRange(row.position(), row.position()));
+        if (refusal != null) {
+            sendResult(pending, refusal);
+        }
+        return refusal == null;
     }
 
     private void enqueueOperation(PendingOperation pending) {

@@ -1,10 +1,12 @@
 package io.shardfence.shard;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AppliedEntry;
 import io.shardfence.protocol.wire.CheckEntries;
+import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ReadSnapshot;
 import io.shardfence.protocol.wire.ResultCode;
@@ -112,10 +114,14 @@ final class QueryHandler {
 
     private void readRows(int peer, ShardQuery query, Runnable read) {
         readLinearizably(peer, query, () -> {
-            if (state.isCurrentRestoreToken(query.getRestoreToken())) {
-                read.run();
-            } else {
+            ResultCode refusal =
+                    query.hasScanKeys() ? null : Disputes.findRefusal(state.getScrub(), Dispute.getDefaultInstance());
+            if (!state.isCurrentRestoreToken(query.getRestoreToken())) {
                 sendReply(server, peer, query, createReply(ResultCode.RESULT_CODE_RESTORE_FENCE));
+            } else if (refusal != null) {
+                sendReply(server, peer, query, createReply(refusal));
+            } else {
+                read.run();
             }
         });
     }
@@ -266,8 +272,10 @@ final class QueryHandler {
             List<Row> keys = page.rows().stream()
                     .map(row -> RowChecksums.createRow(row.getKey(), ByteString.EMPTY))
                     .toList();
-            finish.accept(createPageReply(keys, page.next() != null ? page.next() : afterEnd)
-                    .setAppliedEntry(appliedEntry));
+            RowCursor next = page.next() != null ? page.next() : afterEnd;
+            ResultCode refusal = Disputes.findRefusal(state.getScrub(), Disputes.createRange(request.getFrom(), next));
+            finish.accept(
+                    refusal == null ? createPageReply(keys, next).setAppliedEntry(appliedEntry) : createReply(refusal));
         };
         snapshot.readPage(
                 request.getFrom(),

@@ -1,6 +1,10 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Disputes;
+import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Dispute;
+import io.shardfence.protocol.wire.DisputeState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
@@ -12,20 +16,24 @@ import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.raft.Replica;
 import io.shardfence.shard.state.ShardProbe;
 import io.shardfence.shard.state.ShardState;
-import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A shard leader's part of the scrub: it logs a step, compares the voters' digests, and logs the result. See journal/decisions/scrub.md. */
+/** A shard leader's part of the scrub: it logs a step, compares the voters' digests, and logs the result. A range in which they differ becomes a
+ * dispute, whose steps precede those of the pass. See journal/decisions/scrub.md. */
 final class ScrubDriver {
     private static final Logger LOG = LoggerFactory.getLogger(ScrubDriver.class);
     private static final int MAX_EXTENT_COUNT = 256;
     private static final long POLL_INTERVAL_MS = 50;
     private static final long RETRY_DELAY_MS = 1_000;
+    /** How often one undecided range is compared again, in case an operator has written the right rows. */
+    private static final long RECHECK_INTERVAL_MS = 5_000;
     /** No scheduled step runs for this part of the period after a replica opens, which is 10 minutes of a week. */
     private static final int START_DELAYS_PER_PERIOD = 1_008;
 
@@ -35,12 +43,25 @@ final class ScrubDriver {
     private final Proposals proposals;
     private final ScrubReader reader;
     private final long scheduleStartMs;
+    /** The differences that copies have found, and that are not in the log yet. */
+    private final Set<Dispute> copyMismatches = new LinkedHashSet<>();
+
     private @Nullable Step step;
+    private boolean isPassRequested;
+    private long recheckTimeMs = Long.MIN_VALUE;
+    private int recheckCount;
+    private long firstStepIndex;
     private boolean proposing;
     private long nextActionMs = Long.MIN_VALUE;
     private int pageCount;
 
-    private record Step(long index, ScrubProgress progress, List<Integer> voters, Map<Integer, ScrubMessage> answers) {}
+    /** {@code dispute} is null in a step of a pass. */
+    private record Step(
+            long index,
+            RowCursor from,
+            @Nullable Dispute dispute,
+            List<Integer> voters,
+            Map<Integer, ScrubMessage> answers) {}
 
     ScrubDriver(ServerContext server, ShardState state, Replica replica, Proposals proposals, ScrubReader reader) {
         this.server = server;
@@ -54,6 +75,9 @@ final class ScrubDriver {
 
     /** Runs only on the leader. */
     void onTick(long nowMs) {
+        if (!proposing && !copyMismatches.isEmpty()) {
+            proposeCopyMismatches();
+        }
         if (proposing || nowMs < nextActionMs || (step == null && !isStepDue(nowMs))) {
             return;
         }
@@ -62,7 +86,7 @@ final class ScrubDriver {
         if (replica.getVoters().size() < 2 || !replica.areAllVotersUsable()) {
             abandonStep();
         } else if (step == null) {
-            proposeStep();
+            proposeNextStep(nowMs);
         } else if (!step.voters().equals(replica.getVoters())) {
             abandonStep();
         } else if (step.answers().size() == step.voters().size()) {
@@ -89,16 +113,61 @@ final class ScrubDriver {
         }
     }
 
-    void abandonStep() {
+    /** Has the scrub find out which replica is wrong in {@code range}. */
+    void onCopyMismatch(Dispute range) {
+        if (state.getScrub().getDisputesCount() + copyMismatches.size() < 2 * Disputes.MAX_COUNT) {
+            copyMismatches.add(range);
+        }
+    }
+
+    /** A replica has whatever was wrong or missing on its source, and has no vote of its own until a pass has compared it. */
+    void onRebuiltReplica(int node, long appliedIndex) {
+        // A replica that has yet to apply the first step of the latest pass will take part in that one.
+        isPassRequested |= replica.isLeader()
+                && replica.getVoters().contains(node)
+                && appliedIndex >= firstStepIndex
+                && !isAtStartOfRequestedPass();
+    }
+
+    void resign() {
+        copyMismatches.clear();
+        isPassRequested = false;
+        abandonStep();
+    }
+
+    private void abandonStep() {
         step = null;
         nextActionMs = server.getNowMs() + RETRY_DELAY_MS;
     }
 
+    private boolean isAtStartOfRequestedPass() {
+        ScrubProgress progress = state.getScrub();
+        return progress.getRequested() && progress.getCursor().equals(RowCursor.getDefaultInstance());
+    }
+
     private boolean hasNewRequest() {
-        return state.getFence().getScrubRequestCount() != state.getScrub().getRequestCount();
+        ScrubProgress progress = state.getScrub();
+        return isPassRequested
+                || state.getFence().getScrubRequestCount() != progress.getRequestCount()
+                || progress.getConflictCount() + progress.getCompletedConflictCount() > 0;
     }
 
     private boolean isStepDue(long nowMs) {
+        return findDueDispute(nowMs) != null || isPassDue(nowMs);
+    }
+
+    private @Nullable Dispute findDueDispute(long nowMs) {
+        List<Dispute> disputes = state.getScrub().getDisputesList();
+        if (disputes.isEmpty()) {
+            return null;
+        }
+        return disputes.stream()
+                .filter(dispute -> !Disputes.isUndecided(dispute))
+                .findFirst()
+                .orElse(nowMs >= recheckTimeMs ? disputes.get(Math.floorMod(recheckCount, disputes.size())) : null);
+    }
+
+    private boolean isPassDue(long nowMs) {
         if (hasNewRequest() || state.getScrub().getRequested()) {
             return true;
         } else if (nowMs < scheduleStartMs || !state.isInitialized()) {
@@ -109,36 +178,60 @@ final class ScrubDriver {
         return waitMs <= 0 || waitMs > 2 * server.rules().getScrubPeriodMs();
     }
 
-    private void proposeStep() {
-        ScrubProgress progress = state.getScrub().hasCursor() && !hasNewRequest() ? state.getScrub() : createPass();
-        ScrubStep.Builder entry = ScrubStep.newBuilder()
-                .setFrom(progress.getCursor())
-                .setPageCount(pageCount)
-                .setPageBytes(server.rules().getMaxPageBytes())
-                .setExtentCount(MAX_EXTENT_COUNT)
-                .setSavesRows(progress.getFoundDifference());
-        if (progress.hasDifferenceEnd()) {
-            // The additional page lets rows that have grown reach the end, so that all files cover the same range.
-            entry.setEnd(progress.getDifferenceEnd()).setPageCount(pageCount + 1);
-        }
-        proposeEntry(
-                ShardEntry.newBuilder().setScrubStep(entry),
-                () -> step = new Step(replica.getAppliedIndex(), progress, replica.getVoters(), new TreeMap<>()));
+    private void proposeCopyMismatches() {
+        step = null;
+        ScrubProgress.Builder progress = state.getScrub().toBuilder();
+        copyMismatches.forEach(range -> Disputes.assignState(progress, range, DisputeState.DISPUTE_STATE_SUSPECTED));
+        proposeProgress(
+                progress.setCopyMismatchCount(progress.getCopyMismatchCount() + copyMismatches.size()), List.of());
+        copyMismatches.clear();
     }
 
-    private ScrubProgress createPass() {
-        ScrubProgress last = state.getScrub();
-        return last.toBuilder()
+    private void proposeNextStep(long nowMs) {
+        Dispute dispute = findDueDispute(nowMs);
+        if (dispute == null && (hasNewRequest() || !state.getScrub().hasCursor())) {
+            proposeProgress(createPass(), List.of());
+            isPassRequested = false;
+            return;
+        }
+        ScrubStep.Builder entry = ScrubStep.newBuilder()
+                .setFrom(state.getScrub().getCursor())
+                .setPageCount(pageCount)
+                .setPageBytes(server.rules().getMaxPageBytes())
+                .setExtentCount(MAX_EXTENT_COUNT);
+        if (dispute != null) {
+            // The additional page lets rows that have grown reach the end, so that all files cover the same range.
+            entry.setChecksDispute(true)
+                    .setFrom(dispute.getFrom())
+                    .setSavesRows(awaitsVerdict(dispute))
+                    .setPageCount(pageCount + 1);
+            if (dispute.hasEnd()) {
+                entry.setEnd(dispute.getEnd());
+            }
+        }
+        proposeEntry(ShardEntry.newBuilder().setScrubStep(entry), () -> {
+            step = new Step(replica.getAppliedIndex(), entry.getFrom(), dispute, replica.getVoters(), new TreeMap<>());
+            if (dispute == null && entry.getFrom().equals(RowCursor.getDefaultInstance())) {
+                firstStepIndex = replica.getAppliedIndex();
+            }
+        });
+    }
+
+    private static boolean awaitsVerdict(Dispute dispute) {
+        return dispute.getState() == DisputeState.DISPUTE_STATE_DECIDABLE
+                || dispute.getState() == DisputeState.DISPUTE_STATE_SUSPECTED;
+    }
+
+    private ScrubProgress.Builder createPass() {
+        return state.getScrub().toBuilder()
                 .setRequestCount(state.getFence().getScrubRequestCount())
                 .setRequested(hasNewRequest())
                 .setCursor(RowCursor.getDefaultInstance())
                 .setStartTimeUs(getWallTimeUs())
+                .setNextStepTimeUs(getWallTimeUs())
                 .setByteCount(0)
-                .clearFoundDifference()
-                .clearDifferenceEnd()
-                .setConflictCount(0)
-                .setCompletedConflictCount(Math.max(last.getCompletedConflictCount(), last.getConflictCount()))
-                .build();
+                .clearConflictCount()
+                .clearCompletedConflictCount();
     }
 
     private void requestDigests(Step running) {
@@ -162,31 +255,55 @@ final class ScrubDriver {
         pageCount = Math.min(server.rules().getScrubPageCount(), 2 * pageCount);
         ScrubVote vote = new ScrubVote(finished.answers());
         ScrubDigest shortest = vote.getShortestDigest();
-        ScrubProgress.Builder progress =
-                finished.progress().toBuilder().clearFoundDifference().clearDifferenceEnd();
-        ScrubResult.Builder result = ScrubResult.newBuilder().addAllOutvotedNodes(vote.listOutvotedNodes());
+        Dispute range = Disputes.createRange(finished.from(), shortest.hasNext() ? shortest.getNext() : null);
+        ScrubProgress.Builder progress = state.getScrub().toBuilder();
+        Dispute dispute = finished.dispute();
+        List<Integer> outvotedNodes = List.of();
         if (vote.isClean()) {
             server.env().tracer().hitProbe(ShardProbe.SCRUB_STEP_AGREED);
-            advancePass(progress, shortest);
-        } else if (!finished.progress().getFoundDifference()) {
-            progress.setFoundDifference(true);
-            if (shortest.hasNext()) {
-                progress.setDifferenceEnd(shortest.getNext());
-            }
-        } else if (result.getOutvotedNodesCount() > 0) {
-            // The cursor stays, so the step is repeated with the rebuilt replicas.
-            progress.setOutvotedCount(progress.getOutvotedCount() + result.getOutvotedNodesCount());
+            Disputes.assignState(progress, range, null);
+        } else if (dispute != null && Disputes.isUndecided(dispute)) {
+            recheckCount++;
+            recheckTimeMs = server.getNowMs() + RECHECK_INTERVAL_MS;
+            return;
+        } else if (dispute == null || !awaitsVerdict(dispute) || !vote.hasCommonEnd()) {
+            Disputes.assignState(
+                    progress,
+                    range,
+                    vote.listWrongNodes().isEmpty()
+                            ? DisputeState.DISPUTE_STATE_SUSPECTED
+                            : DisputeState.DISPUTE_STATE_DECIDABLE);
         } else {
-            LOG.error(
-                    "shard={} has replicas that differ or have rows at wrong positions after position {}, without a majority of valid, independent replicas or"
-                            + " without space to save the rows; nothing is discarded",
-                    state.getShard(),
-                    HexFormat.of().toHexDigits(progress.getCursor().getPosition()));
-            progress.setConflictCount(progress.getConflictCount() + 1)
-                    .setConflictPosition(progress.getCursor().getPosition());
+            outvotedNodes = vote.listOutvotedNodes();
+            recordVerdict(progress, range, outvotedNodes);
+        }
+        if (dispute == null) {
             advancePass(progress, shortest);
         }
-        proposeEntry(ShardEntry.newBuilder().setScrubResult(result.setProgress(progress)), () -> {});
+        proposeProgress(progress, outvotedNodes);
+    }
+
+    private void recordVerdict(ScrubProgress.Builder progress, Dispute range, List<Integer> outvotedNodes) {
+        progress.setOutvotedCount(progress.getOutvotedCount() + outvotedNodes.size());
+        Disputes.assignState(
+                progress,
+                range,
+                outvotedNodes.isEmpty() ? DisputeState.DISPUTE_STATE_UNDECIDED : DisputeState.DISPUTE_STATE_REPAIRING);
+        if (outvotedNodes.isEmpty()) {
+            LOG.error(
+                    "shard={} refuses reads after position {}, because its replicas differ there and nothing shows which is right, or one"
+                            + " has no space to save the rows; nothing is discarded",
+                    state.getShard(),
+                    Positions.formatHex(range.getFrom().getPosition()));
+        }
+    }
+
+    private void proposeProgress(ScrubProgress.Builder progress, List<Integer> outvotedNodes) {
+        proposeEntry(
+                ShardEntry.newBuilder()
+                        .setScrubResult(
+                                ScrubResult.newBuilder().setProgress(progress).addAllOutvotedNodes(outvotedNodes)),
+                () -> {});
     }
 
     /** Each step gets the share of the period that it has of the shard's bytes. */
@@ -200,8 +317,6 @@ final class ScrubDriver {
         } else {
             progress.clearCursor()
                     .setRequested(false)
-                    .setCompletedConflictCount(progress.getConflictCount())
-                    .setConflictCount(0)
                     .setCompletionTimeUs(getWallTimeUs())
                     .setNextStepTimeUs(progress.getStartTimeUs() + periodUs);
         }

@@ -19,6 +19,8 @@ final class ScrubReader {
     /** An open storage snapshot keeps overwritten rows on the disk. */
     private static final long TIMEOUT_MS = 30_000;
 
+    private static final long PASS_REQUEST_INTERVAL_MS = 5_000;
+
     private final ServerContext server;
     private final ShardState state;
     private final ReplicaOrigin origin;
@@ -31,6 +33,7 @@ final class ScrubReader {
     private boolean savedRows;
     private long stepIndex;
     private long deadlineMs;
+    private long passRequestTimeMs = Long.MIN_VALUE;
 
     ScrubReader(ServerContext server, ShardState state) {
         this.server = server;
@@ -75,6 +78,19 @@ final class ScrubReader {
                 .setSavedRows(savedRows)
                 .setOriginNode(origin.getNode())
                 .build();
+    }
+
+    int getOriginNode() {
+        return origin.getNode();
+    }
+
+    /** Returns true at intervals, for as long as this replica is a copy that no pass has begun to compare. */
+    boolean takePassRequest(long nowMs) {
+        boolean isDue = origin.awaitsPass() && nowMs >= passRequestTimeMs;
+        if (isDue) {
+            passRequestTimeMs = nowMs + PASS_REQUEST_INTERVAL_MS;
+        }
+        return isDue;
     }
 
     void onTick(long nowMs) {

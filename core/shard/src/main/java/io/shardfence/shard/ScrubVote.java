@@ -1,46 +1,64 @@
 package io.shardfence.shard;
 
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubMessage;
-import io.shardfence.shard.state.ScrubScan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Compares every voter's answer to one scrub step. */
 record ScrubVote(Map<Integer, ScrubMessage> answersByNode) {
-    /** A rebuild may have given a row with a wrong position to every replica, so equal digests do not suffice. */
+    /** Every replica may have the same damaged row, so equal digests do not suffice. */
     boolean isClean() {
-        return streamDigests().distinct().count() == 1 && streamDigests().allMatch(ScrubVote::hasValidPositions);
+        return streamDigests().distinct().count() == 1 && streamDigests().allMatch(ScrubVote::isUndamaged);
     }
 
     /** Returns the digest that ends first, so that every replica has read the rows that it covers. */
     ScrubDigest getShortestDigest() {
         return streamDigests()
                 .min(Comparator.comparing((ScrubDigest digest) -> !digest.hasNext())
-                        .thenComparing(ScrubDigest::getNext, ScrubScan.CURSOR_ORDER))
+                        .thenComparing(ScrubDigest::getNext, Disputes.CURSOR_ORDER))
                 .orElseThrow();
     }
 
-    /** Returns the nodes whose replicas may be replaced, which is none unless every replica has saved its rows. */
-    List<Integer> listOutvotedNodes() {
-        if (!answersByNode.values().stream().allMatch(ScrubMessage::getSavedRows)) {
-            return List.of();
-        }
+    /** Returns whether all replicas have read up to the same row, and so have saved the same range. */
+    boolean hasCommonEnd() {
         return streamDigests()
-                .filter(ScrubVote::hasValidPositions)
-                .filter(this::hasIndependentMajority)
+                        .map(digest -> List.of(digest.hasNext(), digest.getNext()))
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
+    /** Returns the nodes whose replicas may be replaced. Unless every replica has saved its rows, only a damaged row is proof enough. */
+    List<Integer> listOutvotedNodes() {
+        boolean areRowsSaved = answersByNode.values().stream().allMatch(ScrubMessage::getSavedRows);
+        return listWrongNodes().stream()
+                .filter(node -> areRowsSaved
+                        || !isUndamaged(
+                                Objects.requireNonNull(answersByNode.get(node)).getDigest()))
+                .toList();
+    }
+
+    /** Returns the nodes that differ from the right digest, or none if nothing shows which that is. */
+    List<Integer> listWrongNodes() {
+        List<ScrubDigest> candidates =
+                streamDigests().filter(ScrubVote::isUndamaged).distinct().toList();
+        return candidates.stream()
+                .filter(digest -> candidates.size() == 1 || hasIndependentMajority(digest))
                 .limit(1)
-                .flatMap(majority -> answersByNode.entrySet().stream()
-                        .filter(answer -> !answer.getValue().getDigest().equals(majority)))
+                .flatMap(right -> answersByNode.entrySet().stream()
+                        .filter(answer -> !answer.getValue().getDigest().equals(right)))
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private static boolean hasValidPositions(ScrubDigest digest) {
+    private static boolean isUndamaged(ScrubDigest digest) {
         return digest.getDamagedRowCount() == 0;
     }
 

@@ -249,7 +249,8 @@ public final class ServerNode implements Endpoint {
                         shard -> shard.onExportRequest(peer, message.getExportRequest()));
             case EXPORT_REPLY ->
                 deliverToShard(
-                        message.getExportReply().getShard(), shard -> shard.onExportReply(message.getExportReply()));
+                        message.getExportReply().getShard(),
+                        shard -> shard.onExportReply(peer, message.getExportReply()));
             case SCRUB -> onScrubMessage(peer, message.getScrub());
             case SHARD_QUERY -> onQuery(peer, message.getShardQuery());
             case COORDINATOR_HEARTBEAT -> {

@@ -72,8 +72,11 @@ final class ShardReplica implements StateMachine {
         directiveActions = new DirectiveActions(state);
         writeActions = new WriteActions(state);
         proposals = new Proposals(replica);
-        delegator = new ExportDelegator(server, replica);
-        followerExports = new FollowerExports(server, state, replica);
+        scrubReader = new ScrubReader(server, state);
+        scrubDriver = new ScrubDriver(server, state, replica, proposals, scrubReader);
+        delegator = new ExportDelegator(
+                server, replica, proposals, scrubReader::getOriginNode, scrubDriver::onCopyMismatch);
+        followerExports = new FollowerExports(server, state, replica, scrubReader::getOriginNode);
         senders = new CopySenders(server, state, replica, delegator, this::requestReport);
         operations = new OperationHandler(server, state, replica, proposals, senders);
         snapshots = new OpenSnapshots(server, state);
@@ -84,8 +87,6 @@ final class ShardReplica implements StateMachine {
         receiver = new CopyReceiver(server, state, replica, proposals, tables);
         reporter = new Reporter(server, state, replica, senders::find);
         measurer = new ChunkMeasurer(server, state, proposals);
-        scrubReader = new ScrubReader(server, state);
-        scrubDriver = new ScrubDriver(server, state, replica, proposals, scrubReader);
         state.setDamageListener(this::markDamaged);
         state.updateChangeCaches(server.copyScheduler().getRecentChangesBudget());
     }
@@ -98,7 +99,7 @@ final class ShardReplica implements StateMachine {
                     .getOutvotedNodesList()
                     .contains(server.env().nodeId())) {
                 // The entry stays unapplied, so a restart meets it again.
-                markDamaged("its rows differ from those of a majority");
+                markDamaged("the scrub has found its rows wrong");
                 return false;
             }
             preparation = new EntryPreparation(entry, state, replica);
@@ -135,7 +136,7 @@ final class ShardReplica implements StateMachine {
             case FAILED_COPY_ID -> incomingCopies.applyFailure(entry.getFailedCopyId());
             case MEASURED_CHUNKS -> ChunkMeasurement.applyResults(state, entry.getMeasuredChunks());
             case REDEEM_TOKEN -> state.redeemToken(entry.getRedeemToken());
-            case SCRUB_STEP, SCRUB_RESULT -> true;
+            case SCRUB_STEP, SCRUB_RESULT, EXPORT_STEP -> true;
             case ACTION_NOT_SET ->
                 throw new IllegalStateException(
                         "entry " + index + " of shard " + state.getShard() + " has no known action");
@@ -155,7 +156,9 @@ final class ShardReplica implements StateMachine {
         } else if (replica.isLeader() && (entry.getCopy().hasPrepare() || entry.hasFailedCopyId())) {
             reporter.requestReport();
         }
-        followerExports.startExports(index);
+        if (entry.hasExportStep()) {
+            followerExports.applyStep(entry.getExportStep());
+        }
         recordLoopTime(entry, startUs);
     }
 
@@ -261,12 +264,12 @@ final class ShardReplica implements StateMachine {
 
     void onExportRequest(int peer, ExportRequest request) {
         if (!damaged) {
-            followerExports.onRequest(peer, request, replica.getAppliedIndex());
+            followerExports.onRequest(request);
         }
     }
 
-    void onExportReply(ExportReply reply) {
-        delegator.onReply(reply);
+    void onExportReply(int peer, ExportReply reply) {
+        delegator.onReply(peer, reply);
     }
 
     void onTableRequest(int peer, TableRequest request) {
@@ -282,7 +285,10 @@ final class ShardReplica implements StateMachine {
     }
 
     void onScrubMessage(int peer, ScrubMessage message) {
-        if (!message.hasRequest()) {
+        if (message.hasRequestsPass()) {
+            scrubDriver.onRebuiltReplica(peer, message.getIndex());
+            return;
+        } else if (!message.hasRequest()) {
             scrubDriver.onAnswer(peer, message);
             return;
         }
@@ -334,6 +340,9 @@ final class ShardReplica implements StateMachine {
         cuts.releaseIdle(nowMs);
         incomingCopies.onTick(nowMs);
         scrubReader.onTick(nowMs);
+        if (scrubReader.takePassRequest(nowMs)) {
+            requestScrubPass();
+        }
         followerExports.deleteExpired(nowMs);
         if (replica.isLeader()) {
             delegator.onTick();
@@ -380,7 +389,7 @@ final class ShardReplica implements StateMachine {
     private void resignLeadership() {
         lastProposedDirective = Directive.getDefaultInstance();
         proposals.abandonAll();
-        scrubDriver.abandonStep();
+        scrubDriver.resign();
         measurer.cancelMeasurement();
         senders.closeAll();
         operations.abortStoreReads();
@@ -396,6 +405,22 @@ final class ShardReplica implements StateMachine {
         cuts.closeCuts();
         scrubReader.cancelStep();
         measurer.cancelMeasurement();
+    }
+
+    private void requestScrubPass() {
+        if (replica.isLeader()) {
+            scrubDriver.onRebuiltReplica(server.env().nodeId(), replica.getAppliedIndex());
+        } else if (replica.getLeader() != 0
+                && replica.getLeader() != server.env().nodeId()) {
+            server.send(
+                    replica.getLeader(),
+                    Lane.DATA,
+                    Envelope.newBuilder()
+                            .setScrub(ScrubMessage.newBuilder()
+                                    .setShard(state.getShard())
+                                    .setRequestsPass(true)
+                                    .setIndex(replica.getAppliedIndex())));
+        }
     }
 
     private void requestReport() {

@@ -12,9 +12,12 @@ import io.shardfence.protocol.wire.CopyRequest;
 import io.shardfence.protocol.wire.CopyState;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.ExportReply;
+import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.MovePhase;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntryId;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ScriptedShard;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +35,9 @@ class CopySenderTest {
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
     private final ScriptedReplica replica = new ScriptedReplica();
-    private final ExportDelegator delegator = new ExportDelegator(server.context, replica);
+    private final Proposals proposals = new Proposals(replica);
+    private final ExportDelegator delegator =
+            new ExportDelegator(server.context, replica, proposals, () -> 1, range -> {});
 
     /** A deposed leader's rows are older than the changes that the recipient's cursor already counts. */
     @Test
@@ -157,13 +162,22 @@ class CopySenderTest {
         donor.writeRows(2, "v".repeat(1 << 20));
         CopySender sender = startSender(MovePhase.MOVE_PHASE_COPY);
         sender.onReply(createRefusal(takeRequest(), CopyCursor.newBuilder()));
-        CopyCursor.Builder end = CopyCursor.newBuilder().setUsesTables(true).setAwaitsConfirmation(true);
-        delegator.onReply(ExportReply.newBuilder()
-                .setExportId(server.takeMessage(Envelope::hasExportRequest)
-                        .getExportRequest()
-                        .getExportId())
-                .setBatch(CopyBatch.newBuilder().setTo(end))
-                .build());
+        server.scheduler.waitUntil(() -> !replica.proposals.isEmpty(), 10_000);
+        Proposals.Proposal proposal =
+                proposals.takeProposal(replica.proposals.remove().context());
+        replica.appliedIndex++;
+        proposal.listener().onEntryApplied(true);
+        ExportStep step = proposal.entry().getExportStep();
+        new CopySource(donor.state, donor.getCopy(1), RaftHost.getGroupPrefix(1), 0)
+                .readStep(
+                        step,
+                        true,
+                        batch -> delegator.onReply(
+                                ScriptedServer.PEER,
+                                ExportReply.newBuilder()
+                                        .setExportId(step.getExportId())
+                                        .setBatch(batch)
+                                        .build()));
         CopyRequest file = takeRequest();
         assertThat(file.getExporterNode()).isEqualTo(ScriptedServer.PEER);
         CopyCursor.Builder cursor = CopyCursor.newBuilder();
@@ -176,7 +190,7 @@ class CopySenderTest {
                 .setDiskFull(diskFull)
                 .build());
 
-        assertThat(delegator.openExport().isDelegated()).isEqualTo(expectsExport);
+        assertThat(delegator.openExport(true).getFollowerNode() != 0).isEqualTo(expectsExport);
     }
 
     /** Returns the number of bytes that {@code sender} admitted. */

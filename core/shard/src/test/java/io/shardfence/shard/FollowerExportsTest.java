@@ -3,103 +3,160 @@ package io.shardfence.shard;
 import static io.shardfence.shard.ScriptedServer.PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.Envelope;
-import io.shardfence.protocol.wire.ExportRequest;
+import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.MovePhase;
+import io.shardfence.protocol.wire.ReplicaState;
+import io.shardfence.raft.RaftHost;
+import io.shardfence.shard.state.CopySource;
 import io.shardfence.shard.state.ScriptedShard;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A leader's delegator and a follower's exports share one state. The test carries their messages. */
+/** A leader's delegator on node 1 and the exports of its follower share one state. The test carries their messages. */
 class FollowerExportsTest {
     private final ScriptedServer server = new ScriptedServer();
     private final ScriptedShard donor = new ScriptedShard(0, server.scheduler);
-    private final ScriptedReplica replica = new ScriptedReplica();
-    private final ExportDelegator delegator = new ExportDelegator(server.context, replica);
-    private final FollowerExports follower = new FollowerExports(server.context, donor.state, replica);
+    private final ScriptedReplica leader = new ScriptedReplica();
+    private final ScriptedReplica followerReplica = new ScriptedReplica();
+    private final Proposals proposals = new Proposals(leader);
+    private final List<Dispute> mismatches = new ArrayList<>();
+    private final ExportDelegator delegator =
+            new ExportDelegator(server.context, leader, proposals, () -> 1, mismatches::add);
+    private final FollowerExports follower =
+            new FollowerExports(server.context, donor.state, followerReplica, () -> PEER);
     private final List<CopyBatch> batches = new ArrayList<>();
 
     @BeforeEach
     void beginCopy() {
-        replica.voters = List.of(1, PEER);
+        leader.voters = List.of(1, PEER);
+        leader.appliedIndex = 1;
+        followerReplica.leading = false;
+        followerReplica.otherLeader = PEER;
         donor.writeRows(10, "old");
         donor.applyDirective(ScriptedShard.createCopy(1, 0, 1, 1, MovePhase.MOVE_PHASE_COPY));
     }
 
     @Test
-    void followerExportsOnlyAfterApplyingWhatTheLeaderHad() {
+    void batchWaitsForBothReplicasAndIgnoresLaterWrites() {
         startExport();
-        follower.onRequest(1, takeRequest().toBuilder().setAppliedIndex(5).build(), 4);
-        server.scheduler.runFor(1_000);
-        assertThat(server.drainMessages(Envelope::hasExportReply)).isEmpty();
-        follower.startExports(5);
+        ExportStep step = applyStepOnLeader();
+        server.scheduler.runFor(500);
+        assertThat(batches).isEmpty();
+
+        follower.applyStep(step);
+        donor.writeRows(15, "late");
         deliverReply();
+
         assertThat(batches).singleElement().matches(CopyBatch::hasTable);
+        assertThat(batches.get(0).getTo().getChangeCount()).isZero();
+        assertThat(mismatches).isEmpty();
     }
 
     @Test
-    void cursorCountsNoChangeThatTheLeaderHadNotApplied() {
-        donor.writeRows(12, "early");
+    void replicasWithDifferentRowsGiveAMismatchAndNoBatch() {
         startExport();
-        long changeCount = donor.getCopy(1).getChangeCount();
-        donor.writeRows(15, "late");
-        follower.onRequest(1, takeRequest(), 0);
+        ExportStep step = applyStepOnLeader();
+        donor.writeRows(11, "only on the follower");
+
+        follower.applyStep(step);
         deliverReply();
-        assertThat(batches.get(0).getTo().getChangeCount())
-                .isEqualTo(changeCount)
-                .isLessThan(donor.getCopy(1).getChangeCount());
+
+        assertThat(batches).hasSize(1).containsOnlyNulls();
+        assertThat(mismatches).containsExactly(Disputes.createRange(0, -1));
+    }
+
+    @Test
+    void soleLiveReplicaNeedsNoConfirmation() {
+        leader.memberStates.put(PEER, ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT);
+
+        startExport();
+        server.scheduler.runFor(500);
+
+        assertThat(leader.proposals).isEmpty();
+        assertThat(batches).singleElement().matches(CopyBatch::hasTable);
     }
 
     @Test
     void followerRefusesACopyThatHasEnded() {
         startExport();
+        ExportStep step = applyStepOnLeader();
         donor.applyDirective();
-        follower.onRequest(1, takeRequest(), 0);
+
+        follower.applyStep(step);
         deliverReply();
+
         assertThat(batches).hasSize(1).containsOnlyNulls();
     }
 
     @Test
-    void followerRefusesAnIndexOfAnotherHistory() {
+    void followerIgnoresAStepOfAnEarlierLeader() {
         startExport();
-        ExportRequest request = takeRequest();
-        follower.onRequest(
-                1,
-                request.toBuilder()
-                        .setLeadershipId(request.getLeadershipId() + 1)
-                        .build(),
-                0);
-        deliverReply();
-        assertThat(batches).hasSize(1).containsOnlyNulls();
+        followerReplica.otherLeader = 3;
+
+        follower.applyStep(applyStepOnLeader());
+        server.scheduler.runFor(500);
+
+        assertThat(server.drainMessages(Envelope::hasExportReply)).isEmpty();
     }
 
     @Test
-    void leaderTakesOverFromASilentFollower() {
+    void leaderTakesOverFromASilentFollowerWhichMustStillConfirm() {
         ExportDelegator.Export export = startExport();
+        applyStepOnLeader();
         server.scheduler.repeat(20, delegator::onTick);
         server.scheduler.runFor(1_500);
         assertThat(batches).hasSize(1).containsOnlyNulls();
         export.close();
-        assertThat(delegator.openExport().isDelegated()).isFalse();
+
+        assertThat(startExport().getFollowerNode()).isZero();
+        applyStepOnLeader();
+        server.scheduler.runFor(1_500);
+
+        assertThat(batches).hasSize(2).containsOnlyNulls();
+        assertThat(server.store.getTableFiles().getTotalByteCount()).isZero();
+    }
+
+    @Test
+    void onlyConfirmerGetsMoreTimeAfterItWasLate() {
+        server.scheduler.repeat(20, delegator::onTick);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            ExportDelegator.Export export = startExport();
+            applyStepOnLeader();
+            server.scheduler.runFor(1_500);
+            export.close();
+        }
+        startExport();
+        ExportStep step = applyStepOnLeader();
+
+        server.scheduler.runFor(5_000);
+        follower.applyStep(step);
+        deliverReply();
+
+        assertThat(batches).hasSize(3).last().matches(CopyBatch::hasTable);
     }
 
     @Test
     void exportsOfASilentLeaderAreLimitedAndExpire() {
         startExport();
-        ExportRequest request = takeRequest();
-        assertThat(countRefusals(request, 0, 9)).isEqualTo(1);
+        ExportStep step = applyStepOnLeader();
+
+        assertThat(countRefusals(step, 0, 9)).isEqualTo(1);
         server.scheduler.runFor(3_000);
         follower.deleteExpired(server.context.getNowMs());
-        assertThat(countRefusals(request, 10, 18)).isZero();
+
+        assertThat(countRefusals(step, 10, 18)).isZero();
     }
 
-    private int countRefusals(ExportRequest request, int firstId, int endId) {
+    private int countRefusals(ExportStep step, int firstId, int endId) {
         for (int id = firstId; id < endId; id++) {
-            follower.onRequest(1, request.toBuilder().setExportId(id).build(), 0);
+            follower.applyStep(step.toBuilder().setExportId(id).build());
         }
         server.scheduler.runFor(100);
         return server.drainMessages(message -> message.getExportReply().getRefused())
@@ -107,17 +164,31 @@ class FollowerExportsTest {
     }
 
     private ExportDelegator.Export startExport() {
-        ExportDelegator.Export export = delegator.openExport();
+        ExportDelegator.Export export = delegator.openExport(true);
         export.buildBatch(
-                donor.getCopy(1), donor.createSource(1), CopyCursor.getDefaultInstance(), 1 << 20, batches::add);
+                donor.getCopy(1),
+                new CopySource(donor.state, donor.getCopy(1), RaftHost.getGroupPrefix(1), 0),
+                CopyCursor.getDefaultInstance(),
+                1 << 20,
+                batches::add);
         return export;
     }
 
-    private ExportRequest takeRequest() {
-        return server.takeMessage(Envelope::hasExportRequest).getExportRequest();
+    /** Returns the step with the nodes exchanged, because the follower runs as node 1 too. */
+    private ExportStep applyStepOnLeader() {
+        Proposals.Proposal proposal =
+                proposals.takeProposal(leader.proposals.remove().context());
+        proposal.listener().onEntryApplied(true);
+        ExportStep step = proposal.entry().getExportStep();
+        return step.toBuilder()
+                .setLeaderNode(PEER)
+                .setExporterNode(step.getConfirmerNode())
+                .setConfirmerNode(step.getExporterNode())
+                .build();
     }
 
     private void deliverReply() {
-        delegator.onReply(server.takeMessage(Envelope::hasExportReply).getExportReply());
+        delegator.onReply(PEER, server.takeMessage(Envelope::hasExportReply).getExportReply());
+        server.scheduler.runFor(100);
     }
 }

@@ -26,7 +26,7 @@ final class ScriptedReplica implements Replica {
 
     final Map<Integer, Long> incarnations = new HashMap<>();
     boolean rebuildRequested;
-    private long appliedIndex;
+    long appliedIndex;
 
     record Entry(ByteString command, Object context) {}
 

@@ -139,7 +139,7 @@ final class FakeSnapshot implements StoreSnapshot {
             image.scan(
                     ranges.get(index).start(),
                     ranges.get(index).end(),
-                    (key, value) -> visitor.visit(key, value) || !refusedKeys.add(key));
+                    (key, value) -> visitor.visit(key, store.applyReadFault(key, value)) || !refusedKeys.add(key));
         }
         return refusedKeys.isEmpty() ? null : refusedKeys.get(0);
     }

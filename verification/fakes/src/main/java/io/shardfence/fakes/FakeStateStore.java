@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shardfence.protocol.env.DamagedKeysException;
 import io.shardfence.protocol.env.DiskUsage;
 import io.shardfence.protocol.env.KeyRange;
+import io.shardfence.protocol.env.KeyValueStore.FailureRecord;
 import io.shardfence.protocol.env.StateStore;
 import io.shardfence.protocol.env.StoreSnapshot;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class FakeStateStore implements StateStore {
     private long readCount;
     private StateImage image;
     private @Nullable Consumer<KeyRange> corruptionListener;
+    private @Nullable BinaryOperator<byte[]> readFault;
     private long uncommittedByteCount;
     private long backgroundBytesPerSecond;
     private int openSnapshotCount;
@@ -82,7 +85,8 @@ public final class FakeStateStore implements StateStore {
             List<byte @Nullable []> values = new ArrayList<>();
             long byteCount = 0;
             for (byte[] key : keys) {
-                byte[] value = (process.getRandom().nextBoolean() ? imageAtCall : image).get(key);
+                byte[] stored = (process.getRandom().nextBoolean() ? imageAtCall : image).get(key);
+                byte[] value = stored == null ? null : applyReadFault(key, stored);
                 values.add(value == null || byteCount < maxBytes ? value : OMITTED_VALUE);
                 byteCount += value == null ? 0 : value.length;
             }
@@ -284,6 +288,19 @@ public final class FakeStateStore implements StateStore {
     @Override
     public void setCorruptionListener(Consumer<KeyRange> listener) {
         corruptionListener = listener;
+    }
+
+    /** {@code fault} maps a key and its value to the value that asynchronous reads and exports get. Blocking reads stay right. */
+    public void setReadFault(@Nullable BinaryOperator<byte[]> fault) {
+        readFault = fault;
+    }
+
+    public boolean hasReadFault() {
+        return readFault != null;
+    }
+
+    byte[] applyReadFault(byte[] key, byte[] value) {
+        return readFault == null ? value : readFault.apply(key, value);
     }
 
     @Override

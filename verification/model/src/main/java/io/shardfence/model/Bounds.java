@@ -80,6 +80,8 @@ enum Bounds {
     HELD_REPLICA_MOVE(Specification.PAUSE, "isProposalDelayed = true"),
     CANCELLED_REPLICA_MOVE(Specification.PAUSE, "cancelsMove = true"),
     WATCHED_KEY(Specification.WATCH, "maxOtherWrites = 3; maxFailovers = 2"),
+    DROPPED_ROW(Specification.CONFIRMATION, "maxDrops = 1"),
+    FLIPPED_ROWS(Specification.CONFIRMATION, "maxFlips = 2; maxRebuilds = 2"),
     TWO_COORDINATORS(Specification.GROWTH, "hasPeer = true"),
     FOUR_WITNESSES(Specification.GROWTH, "maxOldServerDisks = 1"),
     THREE_WITNESSES(Specification.GROWTH, "serverCount = 3; witnessCount = 2; maxOldServerDisks = 0"),

@@ -35,6 +35,8 @@ enum Goal {
     RETRIED_TRANSACTION_SUCCEEDS(Bounds.WATCHED_KEY, "RetriedTransactionSucceeds"),
     TRANSACTION_IS_REFUSED(Bounds.WATCHED_KEY, "TransactionIsRefused"),
     SOLE_VOTER_RECOVERS(Bounds.FOUR_WITNESSES, "SoleVoterRecovers"),
+    MOVE_FOLLOWS_REPAIR(Bounds.DROPPED_ROW, "MoveFollowsRepair"),
+    CHECKSUMS_OUTVOTE_MAJORITY(Bounds.FLIPPED_ROWS, "ChecksumsOutvoteMajority"),
     NEW_SHARD_FORMS(Bounds.RECREATED_CLUSTER, "NewShardForms"),
     KEPT_SERVER_LOGS_ROLLBACK(Bounds.KEPT_SERVERS, "KeptServerLogsRollback"),
     BACKUP_SURVIVES_FAILOVER(Bounds.BACKUP_CUT, "BackupSurvivesFailover"),

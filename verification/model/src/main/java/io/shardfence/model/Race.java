@@ -312,6 +312,12 @@ public enum Race implements KnownRace {
             Bounds.TRUSTED_VOLUMES,
             "ServedEntrySurvives",
             "A trusted replica yields to a peer that has committed nothing since its start."),
+    UNCONFIRMED_SCAN(Bounds.DROPPED_ROW, "NoWrongRowMoves", "A copy sends the rows that one replica has read."),
+    COPY_CONFIRMS_SOURCE(Bounds.DROPPED_ROW, "NoWrongRowMoves", "A replica confirms the one that it was rebuilt from."),
+    CONFIRMER_READS_LATER(
+            Bounds.DROPPED_ROW, "NoFalseMismatch", "The two replicas of a batch read at different log indexes."),
+    UNCHECKED_REBUILD(Bounds.FLIPPED_ROWS, "NoFlippedRowSpreads", "A rebuild's source does not check its rows."),
+    COPY_OUTVOTES_ORIGINAL(Bounds.DROPPED_ROW, "GoodRowSurvives", "The scrub counts a replica and its copy as two."),
     LOAD_BEFORE_FENCE(Bounds.THREE_RESTORERS, "NoPartialRestore", "A restore loads before every shard has its token."),
     RESUME_SKIPS_CHECK(Bounds.THREE_RESTORERS, "UserRowsAreKept", "A resumed restore skips the check for rows."),
     FORMER_RESTORER_LOADS(Bounds.THREE_RESTORERS, "RestoredRowsAreExact", "A shard serves a restore that has ended."),

@@ -15,6 +15,7 @@ enum Specification {
     MEMBERSHIP("membership.pml", "VERSIONS 5"),
     PAUSE("pause.pml", "VOTERS 5"),
     WATCH("watch.pml", "ATTEMPTS 3"),
+    CONFIRMATION("confirmation.pml", "REPLICAS 3"),
     GROWTH("growth.pml", "SERVERS 4"),
     CREATION("creation.pml", "NODES 4"),
     ROLLBACK("rollback.pml", "DECISIONS 4"),

@@ -19,6 +19,7 @@ final class Workspace implements AutoCloseable {
             "pause.pml",
             "watch.pml",
             "growth.pml",
+            "confirmation.pml",
             "creation.pml",
             "rebuild.pml",
             "replacement.pml",

@@ -68,7 +68,10 @@ public final class SeededRun {
                 : null;
         simulation = new Simulation(
                 seed, shape, splits == null ? rules : splits, (int) Draws.drawLogUniform(random, 8, 100));
-        simulation.getCluster().addObserver(new ScrubInvariant());
+        simulation
+                .getCluster()
+                .addObserver(new ScrubInvariant(
+                        () -> simulation.getCluster().getProbeCounts().containsKey(FaultKind.ROW_DAMAGE)));
     }
 
     /** Gives access to the cluster before {@link #run}, for example to add a tracer. */

@@ -26,6 +26,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.ShapedShardRules;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
+import io.shardfence.simulator.fault.WrongRows;
 import io.shardfence.simulator.workload.KeySpace;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -74,7 +75,7 @@ class ScrubTest {
         Map<String, String> expected = readRows(node);
         byte[] key = listRowKeys(node).get(KEY_COUNT - 1);
         switch (divergence) {
-            case CHANGED -> node.getStateStore().put(key, new byte[] {1});
+            case CHANGED -> WrongRows.replaceValue(node, key, (byte) 1);
             case MISSING -> node.getStateStore().delete(key);
             case EXTRA ->
                 node.getStateStore().put(KeyRange.createClosed(key, key).end(), new byte[] {1});
@@ -95,11 +96,20 @@ class ScrubTest {
         assertAllReplicasHold(expected);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void wrongPositionOnMostReplicasIsAConflictAndOutvotesNone(int replicaCount) {
+    @Test
+    void oneUndamagedReplicaOutvotesTwoWithTheSameWrongPosition() {
         startCluster(3, FULL_PAGE_BYTES);
-        getServers().subList(0, replicaCount).forEach(ScrubTest::flipPositionBit);
+        Map<String, String> expected = readRows(getLeader());
+        getServers().subList(0, 2).forEach(ScrubTest::flipPositionBit);
+
+        assertThat(runScrub().getOutvotedReplicaCount()).isEqualTo(2);
+        assertAllReplicasHold(expected);
+    }
+
+    @Test
+    void wrongPositionOnAllReplicasIsAConflictAndOutvotesNone() {
+        startCluster(3, FULL_PAGE_BYTES);
+        getServers().forEach(ScrubTest::flipPositionBit);
 
         ScrubStatus status = runScrub();
 
@@ -126,13 +136,11 @@ class ScrubTest {
     @Test
     void rowThatIsWrongUnderAValidChecksumIsNeverServed() {
         startCluster(3, FULL_PAGE_BYTES);
-        changeRow(getLeader(), 1);
-        ByteString wrongValue = ByteString.copyFrom(new byte[] {1});
+        WrongRows.flipValueBit(getLeader(), listRowKeys(getLeader()).get(0));
 
         var results = simulation.runOperations(OperationType.GET, simulation.getAllKeys());
 
-        assertThat(results)
-                .noneMatch(result -> result.isFailure() || result.value().equals(wrongValue));
+        assertThat(results).noneMatch(DataResult::isFailure);
         simulation.checkHistory();
     }
 
@@ -526,11 +534,11 @@ class ScrubTest {
     }
 
     private static void changeRow(SimulatedNode node, int value) {
-        node.getStateStore().put(listRowKeys(node).get(0), new byte[] {(byte) value});
+        WrongRows.replaceValue(node, listRowKeys(node).get(0), (byte) value);
     }
 
     private static void flipPositionBit(SimulatedNode node) {
-        WrongPositions.flipPositionBit(node, 0);
+        WrongRows.flipPositionBit(node, 0);
     }
 
     private static void damageRow(SimulatedNode node, int index) {

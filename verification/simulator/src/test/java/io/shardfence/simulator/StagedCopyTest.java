@@ -28,6 +28,7 @@ import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import io.shardfence.simulator.fault.NodeFaults;
+import io.shardfence.simulator.fault.WrongRows;
 import io.shardfence.simulator.workload.KeySpace;
 import io.shardfence.transfer.TransferProbe;
 import java.util.HashSet;
@@ -94,7 +95,7 @@ class StagedCopyTest {
                 .getShards(0)
                 .getReplicasList()
                 .subList(0, 2)
-                .forEach(id -> WrongPositions.flipPositionBit(cluster.getNode(id), 0));
+                .forEach(id -> WrongRows.flipPositionBit(cluster.getNode(id), 0));
 
         beginReshard();
         waitForCommit();

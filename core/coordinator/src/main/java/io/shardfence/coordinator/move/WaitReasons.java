@@ -35,6 +35,9 @@ public final class WaitReasons {
 
                     case COPY_WAIT_REASON_BATCHES_FAILING ->
                         "rows that shard " + donor + " repeatedly fails to export, or shard " + recipient + " to fetch";
+                    case COPY_WAIT_REASON_DONOR_REPLICAS_DIFFER ->
+                        "the repair of shard " + donor
+                                + ", whose replicas differ in these rows; see `shardfence scrub status`";
                     case COPY_WAIT_REASON_HOT_ROWS ->
                         "rows of shard " + donor
                                 + " that change faster than they are copied; their writes are being slowed";
@@ -68,7 +71,7 @@ public final class WaitReasons {
 
     private static int getSeverity(CopyWaitReason reason) {
         return switch (reason) {
-            case COPY_WAIT_REASON_RECIPIENT_DISK_FULL -> 4;
+            case COPY_WAIT_REASON_RECIPIENT_DISK_FULL, COPY_WAIT_REASON_DONOR_REPLICAS_DIFFER -> 4;
             case COPY_WAIT_REASON_RECIPIENT_UNREACHABLE,
                     COPY_WAIT_REASON_RECIPIENT_MEMBER_ABSENT,
                     COPY_WAIT_REASON_BATCHES_FAILING -> 3;

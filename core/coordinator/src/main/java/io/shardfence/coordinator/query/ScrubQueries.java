@@ -1,6 +1,9 @@
 package io.shardfence.coordinator.query;
 
 import io.shardfence.coordinator.context.LeaderContext;
+import io.shardfence.protocol.Disputes;
+import io.shardfence.protocol.Positions;
+import io.shardfence.protocol.wire.Dispute;
 import io.shardfence.protocol.wire.NodeInfo;
 import io.shardfence.protocol.wire.ScrubProgress;
 import io.shardfence.protocol.wire.ScrubStatus;
@@ -8,7 +11,6 @@ import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.Topology;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -79,25 +81,33 @@ record ScrubQueries(LeaderContext context) {
 
     private void addProgress(ScrubStatus.Builder status, int shard, ScrubProgress progress) {
         boolean pending = progress.getRequested()
+                || !progress.getDisputesList().stream().allMatch(Disputes::isUndecided)
                 || progress.getRequestCount() != context.state().getScrubRequestCount();
         status.setShardCount(status.getShardCount() + 1)
                 .setPendingShardCount(status.getPendingShardCount() + (pending ? 1 : 0))
+                .setCopyMismatchCount(status.getCopyMismatchCount() + progress.getCopyMismatchCount())
                 .setComparedByteCount(status.getComparedByteCount() + progress.getByteCount())
                 .setOutvotedReplicaCount(status.getOutvotedReplicaCount() + progress.getOutvotedCount());
         long timeUs = progress.getCompletionTimeUs() != 0 ? progress.getCompletionTimeUs() : progress.getStartTimeUs();
         if (timeUs != 0 && (!status.hasOldestPassTimeUs() || timeUs < status.getOldestPassTimeUs())) {
             status.setOldestPassTimeUs(timeUs);
         }
-        if (progress.getConflictCount() + progress.getCompletedConflictCount() > 0) {
+        if (progress.getDisputesList().stream().anyMatch(Disputes::isUndecided)) {
             status.setConflictingShardCount(status.getConflictingShardCount() + 1);
-            addProblem(
-                    status,
-                    "the replicas of shard " + shard + " differ after position "
-                            + HexFormat.of().toHexDigits(progress.getConflictPosition())
-                            + " without a majority of independent replicas, or one could not save its rows,"
-                            + " or most have a row at a wrong position;"
-                            + " nothing was discarded, and reads depend on which one leads");
         }
+        progress.getDisputesList().stream()
+                .filter(Disputes::blocksReads)
+                .forEach(dispute -> addProblem(status, describeDispute(shard, dispute)));
+    }
+
+    private static String describeDispute(int shard, Dispute dispute) {
+        return "the replicas of shard " + shard + " differ in the positions "
+                + Positions.formatHex(dispute.getFrom().getPosition()) + ".."
+                + (dispute.hasEnd() ? Positions.formatHex(dispute.getEnd().getPosition()) : "")
+                + (Disputes.isUndecided(dispute)
+                        ? " without a majority of independent replicas, or one could not save its rows, or all have a damaged row; nothing was"
+                                + " discarded, and those rows cannot be read, moved or backed up until you write the right ones"
+                        : "; those rows cannot be read, moved or backed up until all replicas are usable and have been compared");
     }
 
     private static void addProblem(ScrubStatus.Builder status, String problem) {

@@ -1,6 +1,7 @@
 package io.shardfence.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.env.KeyRange;
@@ -10,6 +11,8 @@ import io.shardfence.protocol.env.TableExport;
 import io.shardfence.protocol.wire.ChunkRange;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
+import io.shardfence.protocol.wire.Dispute;
+import io.shardfence.protocol.wire.ExportStep;
 import io.shardfence.protocol.wire.PrepareMove;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardEntryId;
@@ -17,6 +20,7 @@ import io.shardfence.protocol.wire.TableFile;
 import io.shardfence.shard.state.RecentChanges.Change;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -79,8 +83,7 @@ public final class CopySource {
 
     /** Returns whether the batch from {@code cursor} is a table file. The first batch decides for the whole scan. */
     public boolean needsTable(CopyCursor cursor) {
-        return !cursor.getScanComplete()
-                && !cursor.getAwaitsConfirmation()
+        return isScanning(cursor)
                 && (cursor.hasScanCursor() ? cursor.getUsesTables() : copy.byteCount >= minTableCopyBytes);
     }
 
@@ -126,22 +129,12 @@ public final class CopySource {
      * null if the export failed or the replica is damaged.
      */
     public void buildBatch(CopyCursor from, int maxBytes, Consumer<@Nullable CopyBatch> onBatch) {
-        Consumer<CopyBatch.@Nullable Builder> onBuilt = batch -> {
-            cancelBuild();
-            onBatch.accept(
-                    batch == null
-                            ? null
-                            : batch.setFrom(from)
-                                    .setChecksumMarkers(state.getRowFormat().getChecksumMarkers())
-                                    .setTo(addLastChange(batch.getTo(), from))
-                                    .setChecksum(BatchChecksum.computeChecksum(batch))
-                                    .build());
-        };
+        Consumer<CopyBatch.@Nullable Builder> onBuilt = createCompletion(from, onBatch);
         if (from.getAwaitsConfirmation()) {
             onBuilt.accept(
                     CopyBatch.newBuilder().setTo(completeScan(from.toBuilder().clearAwaitsConfirmation())));
         } else if (!from.getScanComplete()) {
-            scanRows(from, maxBytes, onBuilt);
+            scanRows(from, maxBytes, needsTable(from), true, onBuilt);
         } else if (!from.getDeleteCursor().isEmpty()) {
             scanDeleteRecords(from, maxBytes, onBuilt);
         } else if (hasCachedChanges(from)) {
@@ -149,6 +142,46 @@ public final class CopySource {
         } else {
             scanChangedKeys(from, maxBytes, onBuilt);
         }
+    }
+
+    /** As {@link #buildBatch} for a batch of the scan. Unless it {@code keepsRows}, the result has only its cursors and its digest. */
+    public void readStep(ExportStep step, boolean keepsRows, Consumer<@Nullable CopyBatch> onBatch) {
+        scanRows(
+                step.getFrom(),
+                step.getMaxBytes(),
+                step.getUsesTable(),
+                keepsRows,
+                createCompletion(step.getFrom(), onBatch));
+    }
+
+    /** Returns whether the batch from {@code cursor} has rows of the scan. */
+    public static boolean isScanning(CopyCursor cursor) {
+        return !cursor.getScanComplete() && !cursor.getAwaitsConfirmation();
+    }
+
+    /** Returns whether the replicas are known to differ in the copy's rows, and nothing has shown the wrong one. */
+    public boolean isDisputed() {
+        return state.getScrub().getDisputesCount() > 0
+                && copy.ranges.stream()
+                        .anyMatch(range ->
+                                Disputes.findRefusal(state.getScrub(), getPositions(range.getStart(), range.getEnd()))
+                                        != null);
+    }
+
+    /** Returns a range of whole positions that encloses the rows of two replicas' batches from one cursor. */
+    public Dispute getScannedRange(CopyBatch batch, CopyBatch otherBatch) {
+        Dispute all = getPositions(
+                copy.ranges.get(0).getStart(),
+                copy.ranges.get(copy.ranges.size() - 1).getEnd());
+        long firstPosition =
+                (batch.getFrom().hasScanCursor() ? batch.getFrom().getScanCursor() : all.getFrom()).getPosition();
+        RowCursor last = Collections.max(
+                List.of(batch.getTo().getScanCursor(), otherBatch.getTo().getScanCursor()), Disputes.CURSOR_ORDER);
+        return batch.getTo().hasScanCursor() && otherBatch.getTo().hasScanCursor()
+                ? Disputes.createRange(firstPosition, last.getPosition())
+                : all.toBuilder()
+                        .setFrom(RowCursor.newBuilder().setPosition(firstPosition))
+                        .build();
     }
 
     /** Abandons the batch that is being built, whose callback then never runs. */
@@ -187,6 +220,26 @@ public final class CopySource {
         return prepare.build();
     }
 
+    private Consumer<CopyBatch.@Nullable Builder> createCompletion(
+            CopyCursor from, Consumer<@Nullable CopyBatch> onBatch) {
+        return batch -> {
+            cancelBuild();
+            onBatch.accept(
+                    batch == null
+                            ? null
+                            : batch.setFrom(from)
+                                    .setChecksumMarkers(state.getRowFormat().getChecksumMarkers())
+                                    .setTo(addLastChange(batch.getTo(), from))
+                                    .setChecksum(BatchChecksum.computeChecksum(batch))
+                                    .build());
+        };
+    }
+
+    private Dispute getPositions(int startChunk, int endChunk) {
+        return Disputes.createRange(
+                state.getSpace().getFirstPosition(startChunk), state.getSpace().getLastPosition(endChunk - 1));
+    }
+
     /** Must follow the batch's read, which may see later changes than {@code to} counts. A faster replica may have built {@code from}. */
     private CopyCursor addLastChange(CopyCursor to, CopyCursor from) {
         ShardEntryId newest =
@@ -196,7 +249,12 @@ public final class CopySource {
                 : to.toBuilder().setLastChange(newest).build();
     }
 
-    private void scanRows(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+    private void scanRows(
+            CopyCursor from,
+            int maxBytes,
+            boolean usesTable,
+            boolean keepsRows,
+            Consumer<CopyBatch.@Nullable Builder> onBuilt) {
         int maxExtentCount = Math.max(1, Math.min(MAX_EXTENTS_PER_BATCH, maxBytes / BATCH_BYTES_PER_EXTENT));
         List<Extent> extents = listExtents(getScannedChunkEnd(from), maxExtentCount + 1);
         RowCursor afterExtents = extents.size() > maxExtentCount
@@ -207,7 +265,7 @@ public final class CopySource {
         CopyCursor.Builder to = CopyCursor.newBuilder()
                 .setChangeCount(from.hasScanCursor() ? from.getChangeCount() : copy.changeCount)
                 .setRewindIndex(from.getRewindIndex())
-                .setUsesTables(needsTable(from));
+                .setUsesTables(usesTable);
         Function<@Nullable RowCursor, CopyBatch.Builder> createBatch = nextRow -> {
             RowCursor next = nextRow != null ? nextRow : afterExtents;
             return CopyBatch.newBuilder().setTo(next == null ? endScan(to) : to.setScanCursor(next));
@@ -218,22 +276,32 @@ public final class CopySource {
         RowDigester digester = new RowDigester(
                 state.getRowFormat(), to.getUsesTables() ? keyPrefix.length : StoreKeys.ID_PREFIX_BYTES);
         if (to.getUsesTables()) {
-            snapshot.exportTable(from.getScanCursor(), keyPrefix, maxBytes, digester, export -> {
+            Consumer<TableExport> onExport = export -> {
                 if (digester.getDamagedRowCount() > 0) {
                     failOnDamagedRow(onBuilt);
                     return;
                 }
                 byte[] nextKey = export.nextKey();
-                CopyBatch.Builder batch = createBatch.apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey));
-                onBuilt.accept(export.failed() ? null : addTable(batch, from, export));
-            });
+                CopyBatch.Builder batch = createBatch
+                        .apply(nextKey == null ? null : StoreKeys.decodeCursor(nextKey))
+                        .setScanDigest(digester.getHash());
+                onBuilt.accept(export.failed() ? null : keepsRows ? addTable(batch, from, export) : batch);
+            };
+            if (keepsRows) {
+                snapshot.exportTable(from.getScanCursor(), keyPrefix, maxBytes, digester, onExport);
+            } else {
+                snapshot.checkTableRows(from.getScanCursor(), keyPrefix, maxBytes, digester, onExport);
+            }
         } else {
             snapshot.readRawPage(from.getScanCursor(), maxBytes, stored -> {
                 if (digester.countIntactRows(stored) < stored.keys().size()) {
                     failOnDamagedRow(onBuilt);
                 } else {
                     RowPage page = RowPage.decode(stored, RowPage::createRow);
-                    onBuilt.accept(createBatch.apply(page.next()).addAllRows(page.rows()));
+                    onBuilt.accept(createBatch
+                            .apply(page.next())
+                            .setScanDigest(digester.getHash())
+                            .addAllRows(keepsRows ? page.rows() : List.of()));
                 }
             });
         }

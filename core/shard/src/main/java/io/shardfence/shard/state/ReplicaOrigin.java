@@ -30,11 +30,18 @@ public final class ReplicaOrigin {
         return node;
     }
 
+    /** Returns whether these rows were copied from another replica, and no pass has begun since. */
+    public boolean awaitsPass() {
+        return nextNode != 0 && nextNode != state.env.nodeId();
+    }
+
     public void onEntryApplied(ShardEntry entry) {
         int ownNode = state.env.nodeId();
         if (node == 0) {
             saveNodes(ownNode, ownNode);
-        } else if (entry.hasScrubStep() && entry.getScrubStep().getFrom().equals(RowCursor.getDefaultInstance())) {
+        } else if (entry.hasScrubStep()
+                && !entry.getScrubStep().getChecksDispute()
+                && entry.getScrubStep().getFrom().equals(RowCursor.getDefaultInstance())) {
             saveNodes(node, ownNode);
         } else if (entry.hasScrubResult() && isCleanPass(entry.getScrubResult().getProgress())) {
             saveNodes(nextNode, nextNode);
@@ -42,7 +49,7 @@ public final class ReplicaOrigin {
     }
 
     private static boolean isCleanPass(ScrubProgress progress) {
-        return !progress.hasCursor() && progress.getCompletedConflictCount() == 0;
+        return !progress.hasCursor() && progress.getDisputesCount() == 0 && progress.getCompletedConflictCount() == 0;
     }
 
     private void saveNodes(int newNode, int newNextNode) {

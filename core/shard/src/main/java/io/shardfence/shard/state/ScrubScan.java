@@ -1,14 +1,13 @@
 package io.shardfence.shard.state;
 
-import com.google.protobuf.ByteString;
 import io.shardfence.protocol.ChunkSpace;
+import io.shardfence.protocol.Disputes;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ScrubDigest;
 import io.shardfence.protocol.wire.ScrubStep;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Digests the rows of one scrub step as of its creation. Equal replicas have equal pages, and so equal digests. */
 public final class ScrubScan implements AutoCloseable {
-    public static final Comparator<RowCursor> CURSOR_ORDER = Comparator.comparing(
-                    RowCursor::getPosition, Long::compareUnsigned)
-            .thenComparing(RowCursor::getKey, ByteString.unsignedLexicographicalComparator());
 
     private final ScrubStep step;
     private final int extentsHash;
@@ -97,7 +93,7 @@ public final class ScrubScan implements AutoCloseable {
 
     /** A null {@code next} lies after the shard's last row. */
     private boolean reachesEnd(@Nullable RowCursor next) {
-        return step.hasEnd() && (next == null || CURSOR_ORDER.compare(next, step.getEnd()) >= 0);
+        return step.hasEnd() && (next == null || Disputes.CURSOR_ORDER.compare(next, step.getEnd()) >= 0);
     }
 
     /** The cursor is stored and reported, so it has a user's key only within a tag, whose rows share a position. */

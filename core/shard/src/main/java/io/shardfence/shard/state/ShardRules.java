@@ -51,6 +51,11 @@ public class ShardRules {
         return holderCount >= Groups.getQuorumSize(voterCount);
     }
 
+    /** Returns whether a second replica of the donor must have read the same rows before a batch of a scan is sent. */
+    public boolean confirmsScans() {
+        return true;
+    }
+
     /** Returns how long table files wait for an absent member of their recipient. It exceeds the stall timeout of a balancer move. */
     public long getAbsentMemberGraceMs() {
         return 15_000;

@@ -26,6 +26,14 @@ public final class WriteActions {
                         || BulkLoad.decodeRows(write.getValue()).stream().allMatch(RowChecksums::isIntact));
     }
 
+    /** Returns whether {@code operation} leaves the same row whatever was there before. */
+    public static boolean isUnconditional(Operation operation) {
+        return switch (operation.getKind()) {
+            case OPERATION_KIND_SET, OPERATION_KIND_REPLACE, OPERATION_KIND_DELETE -> true;
+            default -> false;
+        };
+    }
+
     /** Returns the code, and a transaction's previous row. The code is UNAVAILABLE, with nothing changed, if the chunk is frozen or not owned. */
     public Result applyWrite(Operation write) {
         RowAddress row = RowAddress.locate(write.getKey(), state.getSpace());

@@ -121,12 +121,14 @@ public final class ClusterMetrics {
                 "scrub_age_seconds",
                 "The longest time since a shard completed a pass of the scrub, or began its first.",
                 scrub.hasOldestPassTimeUs() ? Math.max(0, nowUs - scrub.getOldestPassTimeUs()) / 1e6 : 0);
+        metrics.addCounter("scrub_outvoted_replicas", "Replicas that the scrub found wrong, and had rebuilt.", (double)
+                scrub.getOutvotedReplicaCount());
         metrics.addCounter(
-                "scrub_outvoted_replicas", "Replicas that differed from a majority, and were rebuilt.", (double)
-                        scrub.getOutvotedReplicaCount());
+                "copy_mismatches", "Batches of moves that a second replica of their donor did not confirm.", (double)
+                        scrub.getCopyMismatchCount());
         metrics.addGauge(
                 "scrub_conflicting_shards",
-                "Shards whose replicas differ without a majority.",
+                "Shards with unreadable rows, because their replicas differ and nothing decides.",
                 scrub.getConflictingShardCount());
         metrics.addGauge(
                 "scrub_saved_files",

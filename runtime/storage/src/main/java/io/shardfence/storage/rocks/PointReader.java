@@ -43,7 +43,7 @@ final class PointReader {
     private final AtomicLong readCount = new AtomicLong();
     private final ConcurrentSkipListSet<Long> runningReadIds = new ConcurrentSkipListSet<>();
     private final DeletedRanges deletedRanges;
-private final ReadOptions cacheOnlyOptions;
+    private final ReadOptions cacheOnlyOptions;
     private final Holder<byte[]> cachedValue = new Holder<>();
     private final List<PendingKey> pendingKeys = new ArrayList<>();
     private int turnKeyCount;
@@ -53,7 +53,7 @@ private final ReadOptions cacheOnlyOptions;
         this.database = database;
         this.threads = threads;
         this.errors = errors;
-cacheOnlyOptions = database.instance.registerResource(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+        cacheOnlyOptions = database.instance.registerResource(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
     }
 
     byte @Nullable [] readBlocking(KeyLookup lookup) throws RocksDBException {

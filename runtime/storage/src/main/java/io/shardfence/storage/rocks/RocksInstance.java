@@ -33,7 +33,12 @@ final class RocksInstance implements AutoCloseable {
         this.directory = directory;
         NativeLibrary.load(directory.resolveSibling("cache"));
         options = registerResource(new Options(
-                        registerResource(new DBOptions()), registerResource(columnFamilyProperties.isEmpty() ? new ColumnFamilyOptions() : Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(columnFamilyProperties)))))
+                        registerResource(new DBOptions()),
+                        registerResource(
+                                columnFamilyProperties.isEmpty()
+                                        ? new ColumnFamilyOptions()
+                                        : Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
+                                                columnFamilyProperties)))))
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setAllowConcurrentMemtableWrite(false)

@@ -70,7 +70,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         tableFiles = new DiskTableFiles(
                 directory.resolve("tables"), () -> getDiskUsage().getMarginBytes(), this::countBackgroundBytes);
         StoreSizes sizes = new StoreSizes(options.memoryBudgetBytes(), disk.getCapacityBytes());
-RocksInstance instance = new RocksInstance(directory, StateDatabase.createColumnFamilyProperties(sizes));
+        RocksInstance instance = new RocksInstance(directory, StateDatabase.createColumnFamilyProperties(sizes));
         threads = new StoreThreads(instance, logicExecutor);
         CompletableFuture<RocksDB> openedDatabase = new CompletableFuture<>();
         errors = new BackgroundErrors(threads, () -> threads.awaitResult(openedDatabase));

@@ -143,7 +143,8 @@ final class StateDatabase {
     /** Returns the options that RocksJava has no setter for. The format of the tables can only be set as a whole. */
     static Properties createColumnFamilyProperties(StoreSizes sizes) {
         Properties properties = new Properties();
-        // By default RocksDB rewrites each ingested file, only to reset its sequence numbers, as soon as any snapshot is released.
+        // By default RocksDB rewrites each ingested file, only to reset its sequence numbers, as soon as any snapshot
+        // is released.
         properties.setProperty("bottommost_file_compaction_delay", Integer.toUnsignedString(-1));
         // A key that changes in memory hides its row. See journal/decisions/memory-protection.md.
         properties.setProperty("memtable_protection_bytes_per_key", PROTECTION_BYTES_PER_KEY);
@@ -291,8 +292,11 @@ final class StateDatabase {
     /** An export has no filters, like the last level that it will join. */
     private Options createExportOptions() {
         return configureCompression(instance.registerResource(new Options()))
-                .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setIndexType(IndexType.kTwoLevelIndexSearch).setNoBlockCache(true));
-}
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockSize(BLOCK_BYTES)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setNoBlockCache(true));
+    }
 
     private Options configureCompression(Options options) {
         return options.setCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -182,9 +182,11 @@ final class StoreWriter {
             List<Write.Point> addedPoints = addPoints(batch, points);
             monitor.recordWrite(batch.getDataSize(), countTablePrefixes(points));
             retryWhileDiskIsFull(() -> deletedRanges.writeBatch(batch));
-            // Only this thread starts a flush, so the failure keeps a wrong row off the disk, and a restart replays the log.
+            // Only this thread starts a flush, so the failure keeps a wrong row off the disk, and a restart replays the
+            // log.
             if (!WriteBatchCheck.containsPoints(batch.data(), addedPoints)) {
-                throw new IOException("a write changed in memory before it reached the store; check this machine's memory");
+                throw new IOException(
+                        "a write changed in memory before it reached the store; check this machine's memory");
             }
         }
     }
@@ -210,14 +212,14 @@ final class StoreWriter {
 
     /** Returns the points that it added: the first of each key. */
     private List<Write.Point> addPoints(WriteBatch batch, List<Write.Point> sortedPoints) throws RocksDBException {
-List<Write.Point> addedPoints = new ArrayList<>(sortedPoints.size());
+        List<Write.Point> addedPoints = new ArrayList<>(sortedPoints.size());
         Write.Point previous = null;
         for (Write.Point point : sortedPoints) {
             if (point.equals(previous)) {
                 continue;
             }
             previous = point;
-addedPoints.add(point);
+            addedPoints.add(point);
             if (point.value() == null) {
                 batch.delete(point.key());
             } else {
@@ -225,7 +227,7 @@ addedPoints.add(point);
                 batch.put(point.key(), point.value());
             }
         }
-return addedPoints;
+        return addedPoints;
     }
 
     private void addRangeDeletion(WriteBatch batch, KeyRange range) throws RocksDBException {

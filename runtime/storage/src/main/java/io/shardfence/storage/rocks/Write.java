@@ -16,7 +16,12 @@ sealed interface Write permits Write.Point, Write.RangeDeletion, Ingestion {
     @SuppressWarnings("ArrayRecordComponent")
     record Point(long index, byte[] key, byte @Nullable [] value, int checksum) implements Write, Comparable<Point> {
         Point(long index, byte[] key, byte @Nullable [] value) {
-            this(index, key, value, WriteBatchCheck.computeChecksum(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
+            this(
+                    index,
+                    key,
+                    value,
+                    WriteBatchCheck.computeChecksum(
+                            ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
         }
 
         int getByteCount() {

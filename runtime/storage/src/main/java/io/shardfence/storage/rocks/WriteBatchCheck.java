@@ -40,7 +40,8 @@ final class WriteBatchCheck {
                 byte type = input.readRawByte();
                 ByteBuffer key = readString(batch, input);
                 ByteBuffer value = type == DELETION ? null : readString(batch, input);
-                if ((type == DELETION || type == PUT) && computeChecksum(key, value) == points.get(foundCount).checksum()) {
+                if ((type == DELETION || type == PUT)
+                        && computeChecksum(key, value) == points.get(foundCount).checksum()) {
                     foundCount++;
                 }
             }

@@ -25,8 +25,8 @@ class MemoryProtectionTest {
 
     MemoryProtectionTest() {
         new SecureRandom().nextBytes(userKey);
-// The flip raises the key. RocksDB checks only the entry at which a lookup ends, and skips lower ones.
-userKey[userKey.length - 1] &= ~1;
+        // The flip raises the key. RocksDB checks only the entry at which a lookup ends, and skips lower ones.
+        userKey[userKey.length - 1] &= ~1;
     }
 
     @Test
@@ -78,9 +78,12 @@ userKey[userKey.length - 1] &= ~1;
     void newFilesAndTheirFiltersAreVerified() throws IOException {
         openStore().close();
         try (Stream<Path> files = Files.list(directory.resolve("state"))) {
-            Path options = files.filter(file -> file.getFileName().toString().startsWith("OPTIONS-")).findFirst().orElseThrow();
+            Path options = files.filter(file -> file.getFileName().toString().startsWith("OPTIONS-"))
+                    .findFirst()
+                    .orElseThrow();
 
-            assertThat(Files.readString(options)).contains("paranoid_file_checks=true", "detect_filter_construct_corruption=true");
+            assertThat(Files.readString(options))
+                    .contains("paranoid_file_checks=true", "detect_filter_construct_corruption=true");
         }
     }
 
@@ -90,7 +93,10 @@ userKey[userKey.length - 1] &= ~1;
 
     private byte[] createKey() {
         byte[] prefix = StoreDriver.createPrefix(1);
-        return ByteBuffer.allocate(prefix.length + userKey.length).put(prefix).put(userKey).array();
+        return ByteBuffer.allocate(prefix.length + userKey.length)
+                .put(prefix)
+                .put(userKey)
+                .array();
     }
 
     /** Searches this process's own malloc arenas. The Java heap is left out, because its objects move. */

@@ -38,6 +38,7 @@ public final class SimulatedNode {
     private final SimulatedCluster cluster;
     private final NodeInfo info;
     private FakeDisk disk;
+    private boolean hasWrongRows;
     private FakeProcess process;
     private @Nullable CoordinatorNode coordinator;
     private @Nullable ServerNode server;
@@ -131,6 +132,15 @@ public final class SimulatedNode {
     public void setMessageCost(MessageCost cost) {
         messageCost = cost;
         process.setMessageCost(cost);
+    }
+
+    /** Declares that a script has changed this node's stored rows, so that no invariant takes them for the right ones. */
+    public void markWrongRows() {
+        hasWrongRows = true;
+    }
+
+    boolean hasWrongRows() {
+        return hasWrongRows;
     }
 
     public int getId() {

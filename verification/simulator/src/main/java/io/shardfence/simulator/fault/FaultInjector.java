@@ -164,6 +164,7 @@ public final class FaultInjector {
         boolean damagesDisk = kind == FaultKind.OLD_DISK
                 || kind == FaultKind.EMPTY_DISK
                 || kind == FaultKind.BLOCK_DAMAGE
+                || kind == FaultKind.ROW_DAMAGE
                 || kind == FaultKind.CORRUPT_DISK
                 || kind == FaultKind.CORRUPT_STORES
                 || kind == FaultKind.SHARED_FILE_DAMAGE;
@@ -233,6 +234,7 @@ public final class FaultInjector {
             case TOPOLOGY_LOSS -> networkFaults.dropTopologies(node);
             case DISK_STALL -> NodeFaults.stallDisk(node, durationMs);
             case READ_STALL -> node.getDisk().stallReads(durationMs);
+            case ROW_DAMAGE -> wrongDisks.flipRowBits(node);
             case BLOCK_DAMAGE -> wrongDisks.damageBlocks(node, false);
             case SHARED_FILE_DAMAGE -> wrongDisks.damageBlocks(node, true);
             case DISK_CONGESTION -> NodeFaults.congestDisk(node);

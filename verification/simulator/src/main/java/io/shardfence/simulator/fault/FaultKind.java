@@ -45,6 +45,8 @@ public enum FaultKind {
     READ_STALL(1),
     /** Damages the blocks of one replica, which must be rebuilt while its node runs on. */
     BLOCK_DAMAGE(2),
+    /** The target's memory flips a bit of some rows as they are read, under valid block checksums. */
+    ROW_DAMAGE(2),
     DISK_CONGESTION(1),
     NO_SPACE_FOR_TABLE_FILES(2),
     WRITE_STALL(1),

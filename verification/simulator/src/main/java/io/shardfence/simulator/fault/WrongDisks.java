@@ -1,6 +1,7 @@
 package io.shardfence.simulator.fault;
 
 import io.shardfence.fakes.FakeDisk;
+import io.shardfence.fakes.FakeStateStore;
 import io.shardfence.fakes.FakeTableFiles;
 import io.shardfence.fakes.FakeTableFiles.Damage;
 import io.shardfence.protocol.env.KeyRange;
@@ -116,6 +117,19 @@ final class WrongDisks {
         return () -> readUntilRepaired(node, range);
     }
 
+    Runnable flipRowBits(SimulatedNode node) {
+        if (!node.isRunning() || node.isCoordinator()) {
+            return () -> {};
+        }
+        damagedNodes.put(node.getInfo().getRole(), node);
+        FakeStateStore store = node.getStateStore();
+        double probability = 1.0 / Draws.drawLogUniform(random, 1, 100);
+        store.setReadFault((key, value) -> WrongRows.isRowKey(key) && Draws.drawChance(random, probability)
+                ? WrongRows.flipBit(value, random.nextInt(Byte.SIZE * value.length))
+                : value);
+        return () -> store.setReadFault(null);
+    }
+
     private void readUntilRepaired(SimulatedNode node, KeyRange range) {
         if (node.getDisk().hasCorruptRange()) {
             node.getProcess().defer(() -> node.getStateStore().read(List.of(range.start()), 0, values -> {}));
@@ -135,6 +149,7 @@ final class WrongDisks {
     private boolean isRecovered(SimulatedNode node) {
         return !node.getDisk().isCorrupt()
                 && node.isRecovered(cluster.getTopology())
+                && !node.getStateStore().hasReadFault()
                 && node.getRaftHost().describeRebuilds().isEmpty();
     }
 
