@@ -43,6 +43,7 @@ class OpenApiTest {
         sendPost(200, "/v1/shards", "{'id':'f','count':1}");
         sendPost(200, "/v1/recover", "{'trust_disks':true}");
         sendPost(200, "/v1/scrub", "{'id':'scrub'}");
+        sendPost(200, "/v1/upgrade/finalize", "{'id':'finalize'}");
         sendPost(200, "/v1/backups/{backup}/record", "{'id':'backup','event':'finish'}");
         for (String path : List.of("/v1/backups", "/v1/backups/list", "/v1/backups/verify", "/v1/restore")) {
             sendPost(400, path, "{'id':'i','repository':'relative'}");

@@ -92,6 +92,7 @@ final class OperationHandler {
         Operation operation = pending.operation();
         if (operation.getKind() == OperationKind.UNRECOGNIZED
                 || UnknownFields.findField(operation) != null
+                || WriteActions.hasUnknownRowField(operation)
                 || operation.getKey().size() > Limits.MAX_KEY_BYTES
                 || operation.getValue().size() > Transactions.getMaxValueBytes(operation.getKind())
                 || (Transactions.isTransaction(operation) && !Transactions.isValid(operation))) {

@@ -1,5 +1,8 @@
 package io.shardfence.simulator;
 
+import io.shardfence.protocol.wire.RowList;
+import io.shardfence.protocol.wire.OperationKind;
+import io.shardfence.protocol.RowChecksums;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,9 +66,19 @@ class UnknownFieldTest implements Tracer {
                         .getOperationsBuilderList()
                         .forEach(operation -> operation.setUnknownFields(LATER_FIELD)));
 
-        // The recorder takes every refusal of its own well-formed requests for a fault.
-        assertThatThrownBy(() -> simulation.runOperations(OperationType.SET, List.of(0)))
-                .hasMessageContaining("refused the request as invalid");
+        assertWriteIsRefused();
+    }
+
+    @Test
+    void bulkLoadIsRefused() {
+        extendMessages(Envelope::hasDataRequest, message -> message.getDataRequestBuilder().getOperationsBuilderList().forEach(operation -> {
+            RowList.Builder rows = RowList.newBuilder();
+            rows.addRowsBuilder().mergeFrom(RowChecksums.createRow(operation.getKey(), operation.getValue())).setUnknownFields(LATER_FIELD);
+            operation.setKind(OperationKind.OPERATION_KIND_LOAD).setValue(rows.build().toByteString());
+            operation.setChecksum(RowChecksums.computeChecksum(operation.getKey(), operation.getValue()));
+        }));
+
+        assertWriteIsRefused();
     }
 
     @Test
@@ -99,6 +112,12 @@ class UnknownFieldTest implements Tracer {
         simulation.waitWhile(() -> Optional.of("the job runs")
                 .filter(unused -> simulation.readJob("job").getState() != JobState.JOB_STATE_COMMITTED));
         assertThat(extendedMessageCount).isPositive();
+    }
+
+    private void assertWriteIsRefused() {
+        // The recorder takes every refusal of its own well-formed requests for a fault.
+        assertThatThrownBy(() -> simulation.runOperations(OperationType.SET, List.of(0)))
+                .hasMessageContaining("refused the request as invalid");
     }
 
     private void extendMessages(Predicate<Envelope> filter, Consumer<Envelope.Builder> extension) {

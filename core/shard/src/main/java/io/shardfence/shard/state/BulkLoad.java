@@ -1,5 +1,6 @@
 package io.shardfence.shard.state;
 
+import io.shardfence.protocol.UnknownFields;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.Limits;
@@ -59,12 +60,20 @@ final class BulkLoad {
 
     /** Returns no rows if {@code bytes} is malformed. */
     static List<Row> decodeRows(ByteString bytes) {
+        return decodeList(bytes).getRowsList();
+    }
+
+    static boolean hasUnknownField(ByteString bytes) {
+        return UnknownFields.findField(decodeList(bytes)) != null;
+    }
+
+    private static RowList decodeList(ByteString bytes) {
         CodedInputStream input = bytes.newCodedInput();
         input.enableAliasing(true);
         try {
-            return RowList.parseFrom(input).getRowsList();
+            return RowList.parseFrom(input);
         } catch (IOException e) {
-            return List.of();
+            return RowList.getDefaultInstance();
         }
     }
 

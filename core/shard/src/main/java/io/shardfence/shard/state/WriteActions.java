@@ -148,6 +148,11 @@ public final class WriteActions {
         return Result.newBuilder().setCode(code).build();
     }
 
+    /** Returns whether a row of a bulk load has an unknown field. A damaged load is refused later, in a way that its sender retries. */
+    public static boolean hasUnknownRowField(Operation write) {
+        return isBulkLoad(write) && BulkLoad.hasUnknownField(write.getValue()) && RowChecksums.isIntact(write);
+    }
+
     private static boolean isBulkLoad(Operation write) {
         return write.getKind() == OperationKind.OPERATION_KIND_LOAD
                 || write.getKind() == OperationKind.OPERATION_KIND_REPLACE;
