@@ -3,20 +3,20 @@ package io.shardfence.cli.membership;
 import io.shardfence.api.admin.AdminClient;
 import io.shardfence.cli.support.ChangeCommand;
 import io.shardfence.cli.support.Durations;
+import io.shardfence.cli.support.NodeSelection;
 import io.shardfence.cli.support.Text;
 import io.shardfence.protocol.wire.Command;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @CommandLine.Command(
         name = "maintenance",
-        description = "Move a server's leadership away, and defer its repair, as for a reboot.")
+        description = "Move leadership away from servers, and defer their repair, as for a reboot.")
 final class NodeMaintenanceCommand extends ChangeCommand {
-    @Parameters(paramLabel = "NAME", description = "The server.")
-    private String name;
+    @ArgGroup(multiplicity = "1")
+    private NodeSelection servers;
 
     @ArgGroup(multiplicity = "1")
     private Period period;
@@ -36,15 +36,27 @@ final class NodeMaintenanceCommand extends ChangeCommand {
     @Override
     protected int runCommand(AdminClient admin) {
         Command.Builder command = Command.newBuilder();
-        command.getMaintenanceBuilder().setNode(name).setDurationMs(period.duration.toMillis());
+        long durationMs = period.duration.toMillis();
+        if (servers.isSingleNode()) {
+            command.getMaintenanceBuilder().setNode(servers.getName()).setDurationMs(durationMs);
+        } else {
+            command.getDomainMaintenanceBuilder()
+                    .setZone(servers.getZone())
+                    .setHost(servers.getHost())
+                    .setDurationMs(durationMs);
+        }
         return reportReply(submitCommand(admin, "maintenance", command), this::describeResult);
     }
 
     private String describeResult() {
+        String subject = Text.escapeUnprintable(
+                servers.isSingleNode()
+                        ? servers.getName()
+                        : servers.getZone().isEmpty() ? "Host " + servers.getHost() : "Zone " + servers.getZone());
         return period.ends
-                ? Text.escapeUnprintable(name) + " is not in maintenance."
-                : Text.escapeUnprintable(name) + " is in maintenance for "
+                ? subject + " is not in maintenance."
+                : subject + " is in maintenance for "
                         + Durations.formatMillis(period.duration.toMillis()) + ".\nBefore you shut it down: "
-                        + formatCommand("node can-restart " + Text.quoteForShell(name) + " --wait");
+                        + formatCommand("node can-restart " + servers.formatArguments() + " --wait");
     }
 }

@@ -52,6 +52,7 @@ class OpenApiTest {
         sendPost(400, "/v1/export", "{'id':'i','file':'rows','key':'k'}");
         sendPost(400, "/v1/import", "{'id':'i','file':'rows','overwrite':true}");
         sendPost(409, "/v1/nodes/{node}/maintenance", "{'id':'maintenance','duration_ms':0}");
+        sendPost(200, "/v1/maintenance", "{'id':'host','host':'127.0.0.1','duration_ms':0}");
         sendPost(404, "/v1/nodes/plan", "{'remove':'absent'}");
         sendPost(404, "/v1/nodes", "{'id':'g','remove':'absent'}");
         sendPost(200, "/v1/restore/begin", "{'id':'r1','backup':'b','source':'/backups/b'}");
@@ -61,7 +62,9 @@ class OpenApiTest {
         TestCluster.waitUntil(
                 "the new shard", () -> cluster.getAdmin().checkHealth().getOk());
         for (Map.Entry<String, JsonNode> path : description.get("paths").properties()) {
-            if (path.getValue().has("get")) {
+            if (path.getKey().equals("/v1/can-restart")) {
+                checkResponse("get", path.getKey(), 409, cluster.sendGet(nodeName, path.getKey() + "?host=127.0.0.1"));
+            } else if (path.getValue().has("get")) {
                 String query = path.getKey().equals("/v1/routes") ? "?start=0&end=12" : "";
                 checkResponse("get", path.getKey(), 200, cluster.sendGet(nodeName, expandPath(path.getKey()) + query));
             }

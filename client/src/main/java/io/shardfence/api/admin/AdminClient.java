@@ -11,6 +11,7 @@ import io.shardfence.protocol.wire.AbortCommand;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.AuditReply;
+import io.shardfence.protocol.wire.CanRestartDomainQuery;
 import io.shardfence.protocol.wire.CanRestartQuery;
 import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.CheckReply;
@@ -228,6 +229,11 @@ public final class AdminClient implements AutoCloseable {
         return runQuery(AdminRequest.newBuilder()
                         .setCanRestart(CanRestartQuery.newBuilder().setNode(node)))
                 .getCanRestart();
+    }
+
+    /** As {@link #checkRestart(String)}, without all nodes of a zone or a host at once. */
+    public CheckReply checkRestart(CanRestartDomainQuery domain) {
+        return runQuery(AdminRequest.newBuilder().setCanRestartDomain(domain)).getCanRestartDomain();
     }
 
     /** Returns the cluster version and each node's release. */

@@ -4,6 +4,7 @@ import io.shardfence.httpapi.AdminRoutes;
 import io.shardfence.httpapi.HttpCall;
 import io.shardfence.httpapi.InvalidInputException;
 import io.shardfence.protocol.Outcomes;
+import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.Outcome;
@@ -21,7 +22,7 @@ record AdminExchange(AdminRequest request) implements Exchange<AdminReply> {
     public AdminReply decodeReply(HttpConnector.Response response) {
         int httpStatus = response.status();
         AdminReply reply = AdminRoutes.decodeReply(request, response.body());
-        boolean isFailedCheck = httpStatus == 409 && (reply.hasClusterHealth() || reply.hasCanRestart());
+        boolean isFailedCheck = httpStatus == 409 && Queries.findCheck(reply).isPresent();
         boolean needsOutcome = (httpStatus != 200 && !isFailedCheck) || reply.hasCommand();
         if (needsOutcome && Outcomes.getOutcome(reply).getStatus() == OutcomeStatus.OUTCOME_STATUS_UNSPECIFIED) {
             throw new InvalidInputException("the response with HTTP status " + httpStatus + " has no outcome");

@@ -1,6 +1,9 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CheckReply;
+import java.util.Optional;
 
 /** Classifies the coordinator's queries by cost, for the limits of each layer that they pass. */
 public final class Queries {
@@ -23,7 +26,21 @@ public final class Queries {
 
     /** Returns whether the reply waits for a probe of every group. */
     public static boolean isCheck(AdminRequest request) {
-        return request.hasClusterHealth() || request.hasCanRestart();
+        return request.hasClusterHealth() || isRestartCheck(request);
+    }
+
+    public static boolean isRestartCheck(AdminRequest request) {
+        return request.hasCanRestart() || request.hasCanRestartDomain();
+    }
+
+    /** Returns the result of any kind of check, or nothing if {@code reply} has another kind. */
+    public static Optional<CheckReply> findCheck(AdminReply reply) {
+        return switch (reply.getKindCase()) {
+            case CLUSTER_HEALTH -> Optional.of(reply.getClusterHealth());
+            case CAN_RESTART -> Optional.of(reply.getCanRestart());
+            case CAN_RESTART_DOMAIN -> Optional.of(reply.getCanRestartDomain());
+            default -> Optional.empty();
+        };
     }
 
     private static boolean isLargePage(int limit) {

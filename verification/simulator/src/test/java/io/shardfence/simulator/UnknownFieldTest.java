@@ -1,8 +1,5 @@
 package io.shardfence.simulator;
 
-import io.shardfence.protocol.wire.RowList;
-import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.RowChecksums;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_INVALID;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.UnknownFieldSet;
 import io.shardfence.checker.OperationType;
 import io.shardfence.fakes.Commands;
+import io.shardfence.protocol.RowChecksums;
 import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -18,7 +16,9 @@ import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.JobState;
+import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.Outcome;
+import io.shardfence.protocol.wire.RowList;
 import io.shardfence.protocol.wire.ShardEntry;
 import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
@@ -71,12 +71,21 @@ class UnknownFieldTest implements Tracer {
 
     @Test
     void bulkLoadIsRefused() {
-        extendMessages(Envelope::hasDataRequest, message -> message.getDataRequestBuilder().getOperationsBuilderList().forEach(operation -> {
-            RowList.Builder rows = RowList.newBuilder();
-            rows.addRowsBuilder().mergeFrom(RowChecksums.createRow(operation.getKey(), operation.getValue())).setUnknownFields(LATER_FIELD);
-            operation.setKind(OperationKind.OPERATION_KIND_LOAD).setValue(rows.build().toByteString());
-            operation.setChecksum(RowChecksums.computeChecksum(operation.getKey(), operation.getValue()));
-        }));
+        extendMessages(
+                Envelope::hasDataRequest,
+                message -> message.getDataRequestBuilder()
+                        .getOperationsBuilderList()
+                        .forEach(operation -> {
+                            RowList.Builder rows = RowList.newBuilder();
+                            rows.addRowsBuilder()
+                                    .mergeFrom(RowChecksums.createRow(operation.getKey(), operation.getValue()))
+                                    .setUnknownFields(LATER_FIELD);
+                            operation
+                                    .setKind(OperationKind.OPERATION_KIND_LOAD)
+                                    .setValue(rows.build().toByteString());
+                            operation.setChecksum(
+                                    RowChecksums.computeChecksum(operation.getKey(), operation.getValue()));
+                        }));
 
         assertWriteIsRefused();
     }

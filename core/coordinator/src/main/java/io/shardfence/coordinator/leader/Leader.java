@@ -218,7 +218,7 @@ public final class Leader implements StateListener {
         if (Queries.isCheck(request)) {
             return health.prober()
                     .submitCheck(
-                            request.hasCanRestart(),
+                            Queries.isRestartCheck(request),
                             probed -> answerQuery(call, () -> () -> health.answerCheck(request, probed)));
         }
         answerQuery(call, () -> queries.createTask(request));

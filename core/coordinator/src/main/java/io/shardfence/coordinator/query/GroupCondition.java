@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.Severity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ record GroupCondition(
         int spareCount = getUsableCount() - Groups.getQuorumSize(listVoters().size());
         if (spareCount > 0
                 && hasCutLink()
-                && !listVoters().stream().allMatch(voter -> hasQuorumWithout(voter, listVoters()))) {
+                && !listVoters().stream().allMatch(voter -> hasQuorumWithout(List.of(voter), listVoters()))) {
             return 0;
         }
         int rebuildingCount =
@@ -67,20 +68,24 @@ record GroupCondition(
 
     /**
      * A restarted replica recovers from a majority that excludes itself, so the same count decides whether the group
-     * goes on meanwhile and whether {@code node} can return. It must hold in each membership on the way to
-     * {@code targetVoters}, because the leader may promote or remove a member while {@code node} is down.
+     * goes on meanwhile and whether {@code stoppedNodes} can return. It must hold in each membership on the way to
+     * {@code targetVoters}, because the leader may promote or remove a member while they are down.
      */
-    boolean keepsQuorumWithout(int node, List<Integer> targetVoters) {
+    boolean keepsQuorumWithout(Set<Integer> stoppedNodes, List<Integer> targetVoters) {
         List<Integer> voters = listVoters();
         List<Integer> union =
                 Stream.concat(voters.stream(), targetVoters.stream()).distinct().toList();
-        List<Integer> promoted = Stream.concat(voters.stream(), Stream.of(node).filter(union::contains))
+        List<Integer> stoppedMembers =
+                union.stream().filter(stoppedNodes::contains).toList();
+        List<Integer> promoted = Stream.concat(voters.stream(), stoppedMembers.stream())
                 .distinct()
                 .toList();
         return isAvailable()
-                && (!union.contains(node)
+                && (stoppedMembers.isEmpty()
                         || Stream.of(voters, promoted, union, targetVoters)
-                                .allMatch(nodes -> hasQuorumWithout(node, nodes) && canRecover(node, nodes)));
+                                .allMatch(nodes -> hasQuorumWithout(stoppedMembers, nodes)
+                                        && stoppedMembers.stream()
+                                                .allMatch(node -> canRecover(node, stoppedMembers, nodes))));
     }
 
     GroupProblem describeProblem(IntFunction<String> nodeNames) {
@@ -106,24 +111,24 @@ record GroupCondition(
                 .build();
     }
 
-    private boolean hasQuorumWithout(int node, List<Integer> futureVoters) {
-        List<Integer> usable = listOtherUsableVoters(node, futureVoters);
+    private boolean hasQuorumWithout(List<Integer> stoppedNodes, List<Integer> futureVoters) {
+        List<Integer> usable = listOtherUsableVoters(stoppedNodes, futureVoters);
         return usable.stream()
                 .anyMatch(
                         candidate -> countLinkedVoters(candidate, usable) >= Groups.getQuorumSize(futureVoters.size()));
     }
 
     /** The links of an unusable {@code node} are not judged, because all voters suspect a node that is down. */
-    private boolean canRecover(int node, List<Integer> futureVoters) {
+    private boolean canRecover(int node, List<Integer> stoppedNodes, List<Integer> futureVoters) {
         return members.stream().noneMatch(member -> member.getNode() == node && isUsable(member))
-                || countLinkedVoters(node, listOtherUsableVoters(node, futureVoters))
+                || countLinkedVoters(node, listOtherUsableVoters(stoppedNodes, futureVoters))
                         >= Groups.getQuorumSize(futureVoters.size());
     }
 
     /** A node that is not yet a voter counts, because it is promoted only once it is usable. */
-    private List<Integer> listOtherUsableVoters(int node, List<Integer> futureVoters) {
+    private List<Integer> listOtherUsableVoters(List<Integer> stoppedNodes, List<Integer> futureVoters) {
         return futureVoters.stream()
-                .filter(voter -> voter != node
+                .filter(voter -> !stoppedNodes.contains(voter)
                         && members.stream()
                                 .noneMatch(
                                         member -> member.getNode() == voter && member.getVoter() && !isUsable(member)))

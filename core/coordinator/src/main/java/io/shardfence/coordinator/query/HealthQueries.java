@@ -5,11 +5,13 @@ import io.shardfence.coordinator.monitor.HealthProber;
 import io.shardfence.coordinator.placement.PlacementWarnings;
 import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.coordinator.state.Membership;
+import io.shardfence.coordinator.state.NamedDomain;
 import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Restores;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CanRestartDomainQuery;
 import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.GroupHealth;
 import io.shardfence.protocol.wire.GroupProblem;
@@ -27,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +72,9 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
                         IntStream.range(0, context.state().getTopology().getShardsCount()))
                 .mapToObj(group -> assessGroup(group, probed.get(group)))
                 .toList();
+        if (request.hasCanRestartDomain()) {
+            return checkRestart(request.getCanRestartDomain(), groups);
+        }
         return request.hasCanRestart()
                 ? checkRestart(request.getCanRestart().getNode(), groups)
                 : AdminReply.newBuilder().setClusterHealth(checkHealth(groups).addAllRowArchives(listRowArchives()));
@@ -145,16 +152,33 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         if (node.isEmpty()) {
             return AdminReply.newBuilder().setError(Outcomes.createNotFound("the cluster has no node " + name));
         }
+        return AdminReply.newBuilder().setCanRestart(checkQuorums(List.of(node.get()), name, groups));
+    }
+
+    private AdminReply.Builder checkRestart(CanRestartDomainQuery query, List<GroupCondition> groups) {
+        NamedDomain domain = NamedDomain.selectDomain(query.getZone(), query.getHost());
+        List<NodeInfo> nodes = domain.listNodes(context.state().getTopology());
+        return nodes.isEmpty()
+                ? AdminReply.newBuilder().setError(Outcomes.createNotFound("the cluster has no node in " + domain))
+                : AdminReply.newBuilder()
+                        .setCanRestartDomain(checkQuorums(
+                                nodes,
+                                domain + " (" + nodes.size() + (nodes.size() == 1 ? " node)" : " nodes)"),
+                                groups));
+    }
+
+    private CheckReply.Builder checkQuorums(
+            List<NodeInfo> stoppedNodes, String description, List<GroupCondition> groups) {
+        Set<Integer> ids = stoppedNodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
         List<GroupCondition> failing = groups.stream()
-                .filter(group -> !group.keepsQuorumWithout(node.get().getId(), listTargetVoters(group.group())))
+                .filter(group -> !group.keepsQuorumWithout(ids, listTargetVoters(group.group())))
                 .toList();
-        return AdminReply.newBuilder()
-                .setCanRestart(createReply(failing)
-                        .setSummary(
-                                failing.isEmpty()
-                                        ? "every group keeps a usable quorum without " + name
-                                        : failing.size() + " of " + groups.size()
-                                                + " groups would have no usable quorum without " + name));
+        return createReply(failing)
+                .setSummary(
+                        failing.isEmpty()
+                                ? "every group keeps a usable quorum without " + description
+                                : failing.size() + " of " + groups.size()
+                                        + " groups would have no usable quorum without " + description);
     }
 
     private CheckReply.Builder createReply(List<GroupCondition> failing) {

@@ -87,6 +87,13 @@ final class CommandValidator {
                 checkName("node", command.getMaintenance().getNode());
                 problems.checkRange("duration_ms", command.getMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
             }
+            case DOMAIN_MAINTENANCE -> {
+                checkDomain(
+                        command.getDomainMaintenance().getZone(),
+                        command.getDomainMaintenance().getHost());
+                problems.checkRange(
+                        "duration_ms", command.getDomainMaintenance().getDurationMs(), 0, MAX_MAINTENANCE_MS);
+            }
             case START_SCRUB, FINALIZE_UPGRADE -> {}
             case ADD_SHARDS ->
                 problems.checkRange("count", command.getAddShards().getCount(), 1, MAX_NEW_SHARD_COUNT);
@@ -123,6 +130,12 @@ final class CommandValidator {
         problems.checkCondition(
                 name.chars().limit(MAX_NAME_LENGTH).noneMatch(Character::isISOControl),
                 field + " must not contain control characters");
+    }
+
+    void checkDomain(String zone, String host) {
+        problems.checkCondition(zone.isEmpty() != host.isEmpty(), "exactly one of zone and host is required");
+        checkOptionalName("zone", zone);
+        checkOptionalName("host", host);
     }
 
     private void checkOptionalName(String field, String name) {

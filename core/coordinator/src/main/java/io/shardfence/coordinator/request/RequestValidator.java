@@ -43,6 +43,10 @@ final class RequestValidator {
             case MOVES -> checkLimit(problems, request.getMoves().getLimit());
             case CAN_RESTART ->
                 commands.checkName("node", request.getCanRestart().getNode());
+            case CAN_RESTART_DOMAIN ->
+                commands.checkDomain(
+                        request.getCanRestartDomain().getZone(),
+                        request.getCanRestartDomain().getHost());
             case MAP -> checkLimit(problems, request.getMap().getLimit());
             case ROUTE_PAGE -> checkRoutePage(problems, request.getRoutePage().getChunks());
             case KIND_NOT_SET -> problems.checkCondition(false, "the request has no kind that this version knows");

@@ -212,6 +212,7 @@ public final class CommandActions {
                 state.placementRules.removeRule(command.getRemoveRule().getRule());
             case CHANGE_NODE -> state.nodes.changeNode(command, action);
             case MAINTENANCE -> state.nodes.setMaintenance(command.getMaintenance());
+            case DOMAIN_MAINTENANCE -> state.nodes.setMaintenance(command.getDomainMaintenance());
             case ADD_SHARDS ->
                 state.membership.addShards(command.getAddShards().getCount(), action.getSilentServersList());
             case BEGIN_RESTORE -> state.restores.beginRestore(command);

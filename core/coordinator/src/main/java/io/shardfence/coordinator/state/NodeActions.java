@@ -7,6 +7,7 @@ import io.shardfence.protocol.wire.ChangeNodeCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.CoordinatorCheckpoint;
+import io.shardfence.protocol.wire.DomainMaintenanceCommand;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.JobProgress;
 import io.shardfence.protocol.wire.JobRecord;
@@ -22,6 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and removes nodes, keeps the jobs that remove servers, and begins and ends their maintenance. */
@@ -127,11 +131,31 @@ public final class NodeActions {
             return Outcomes.createRejected("node " + node.getName()
                     + " is a coordinator, which is never rebuilt elsewhere; check `node can-restart` and restart it");
         }
-        state.membership.updateNode(
-                maintenance.getDurationMs() == 0
-                        ? node.toBuilder().clearMaintenanceEndTimeUs()
-                        : node.toBuilder()
-                                .setMaintenanceEndTimeUs(context.timeUs + 1000 * maintenance.getDurationMs()));
+        return updateMaintenance(List.of(node), maintenance.getDurationMs());
+    }
+
+    Outcome setMaintenance(DomainMaintenanceCommand maintenance) {
+        NamedDomain domain = NamedDomain.selectDomain(maintenance.getZone(), maintenance.getHost());
+        List<NodeInfo> servers = domain.listNodes(state.getTopology()).stream()
+                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
+                .toList();
+        return servers.isEmpty()
+                ? Outcomes.createNotFound("the cluster has no server in " + domain)
+                : updateMaintenance(servers, maintenance.getDurationMs());
+    }
+
+    /** One topology version covers all {@code servers}, so that no leadership moves from one of them to another. */
+    private Outcome updateMaintenance(List<NodeInfo> servers, long durationMs) {
+        Set<Integer> ids = servers.stream().map(NodeInfo::getId).collect(Collectors.toCollection(TreeSet::new));
+        Topology.Builder next = state.getTopology().toBuilder();
+        for (NodeInfo.Builder node : next.getNodesBuilderList()) {
+            if (ids.contains(node.getId()) && durationMs == 0) {
+                node.clearMaintenanceEndTimeUs();
+            } else if (ids.contains(node.getId())) {
+                node.setMaintenanceEndTimeUs(context.timeUs + 1000 * durationMs);
+            }
+        }
+        state.membership.publishTopology(next);
         return Outcomes.createOk().build();
     }
 

@@ -6,7 +6,9 @@ import io.shardfence.protocol.wire.MemberHealth;
 import io.shardfence.protocol.wire.ReplicaState;
 import io.shardfence.protocol.wire.Severity;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,7 +23,7 @@ class GroupConditionTest {
         GroupCondition group = new GroupCondition(
                 0, List.of(leader, voter.setNode(2).build(), voter.setNode(3).build()), null);
         assertThat(group.describeProblem(String::valueOf).getSeverity()).isEqualTo(expectedSeverity);
-        assertThat(group.listVoters()).noneMatch(node -> group.keepsQuorumWithout(node, group.listVoters()));
+        assertThat(group.listVoters()).noneMatch(node -> group.keepsQuorumWithout(Set.of(node), group.listVoters()));
     }
 
     @ParameterizedTest
@@ -38,6 +40,40 @@ class GroupConditionTest {
         GroupCondition group = new GroupCondition(
                 0, members.stream().map(MemberHealth.Builder::build).toList(), null);
 
-        assertThat(group.keepsQuorumWithout(2, group.listVoters())).isEqualTo(expected);
+        assertThat(group.keepsQuorumWithout(Set.of(2), group.listVoters())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, false", "5, 0, true", "5, 2, true", "5, 3, false"})
+    void twoVotersMayRestartTogetherOnlyBesideAQuorum(int voterCount, int unreachableNode, boolean expected) {
+        List<MemberHealth> members = IntStream.rangeClosed(1, voterCount)
+                .mapToObj(node -> MemberHealth.newBuilder()
+                        .setNode(node)
+                        .setVoter(true)
+                        .setState(
+                                node == unreachableNode
+                                        ? ReplicaState.REPLICA_STATE_UNREACHABLE
+                                        : ReplicaState.REPLICA_STATE_USABLE)
+                        .build())
+                .toList();
+        GroupCondition group = new GroupCondition(0, members, null);
+
+        assertThat(group.keepsQuorumWithout(Set.of(1, 2, 99), group.listVoters()))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void voterAndItsSuccessorMayNotRestartTogether() {
+        List<MemberHealth> members = IntStream.rangeClosed(1, 4)
+                .mapToObj(node -> MemberHealth.newBuilder()
+                        .setNode(node)
+                        .setVoter(node < 4)
+                        .setState(ReplicaState.REPLICA_STATE_USABLE)
+                        .build())
+                .toList();
+        GroupCondition group = new GroupCondition(0, members, null);
+
+        assertThat(group.keepsQuorumWithout(Set.of(1), List.of(2, 3, 4))).isTrue();
+        assertThat(group.keepsQuorumWithout(Set.of(1, 4), List.of(2, 3, 4))).isFalse();
     }
 }

@@ -1,10 +1,10 @@
 package io.shardfence.shard.state;
 
-import io.shardfence.protocol.UnknownFields;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.RowChecksums;
+import io.shardfence.protocol.UnknownFields;
 import io.shardfence.protocol.wire.Operation;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.protocol.wire.ResultCode;

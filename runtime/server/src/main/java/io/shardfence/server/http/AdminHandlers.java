@@ -10,6 +10,7 @@ import io.shardfence.protocol.Outcomes;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.wire.AdminReply;
 import io.shardfence.protocol.wire.AdminRequest;
+import io.shardfence.protocol.wire.CheckReply;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.ErrorReply;
 import io.shardfence.protocol.wire.OutcomeStatus;
@@ -102,7 +103,7 @@ record AdminHandlers(ClusterClient client, Supplier<List<WaitingGroup>> waitingG
 
     private static int getHttpStatus(AdminRequest request, AdminReply reply) {
         if (!reply.hasError() && Queries.isCheck(request)) {
-            return reply.getClusterHealth().getOk() || reply.getCanRestart().getOk() ? 200 : 409;
+            return Queries.findCheck(reply).filter(CheckReply::getOk).isPresent() ? 200 : 409;
         }
         if (!reply.hasError() && !request.hasCommand()) {
             return 200;
