@@ -33,7 +33,12 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
+    <!-- scripts/lint overrides these to list all findings. -->
+    <lint.directory>lint</lint.directory>
+    <lint.failOnWarning>true</lint.failOnWarning>
+    <lint.nullaway>ERROR</lint.nullaway>
+    <lint.options />
+    <errorprone.options>-Xplugin:ErrorProne ${lint.options} -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
   </properties>
 
   <dependencyManagement>
@@ -209,7 +214,7 @@
       <id>lint</id>
       <build>
         <!-- Lint runs beside the tests, and must not skip the classes that another build has compiled. -->
-        <directory>${project.basedir}/target/lint</directory>
+        <directory>${project.basedir}/target/${lint.directory}</directory>
         <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
@@ -226,7 +231,7 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <failOnWarning>true</failOnWarning>
+              <failOnWarning>${lint.failOnWarning}</failOnWarning>
               <annotationProcessorPaths>
                 <path>
                   <groupId>com.google.errorprone</groupId>
@@ -248,7 +253,7 @@
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>-XDstringConcat=inline</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.shardfence -XepOpt:NullAway:UnannotatedSubPackages=io.shardfence.protocol.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:${lint.nullaway} -XepOpt:NullAway:AnnotatedPackages=io.shardfence -XepOpt:NullAway:UnannotatedSubPackages=io.shardfence.protocol.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand,picocli.CommandLine.ArgGroup</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

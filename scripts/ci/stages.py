@@ -8,7 +8,8 @@ from xml.etree import ElementTree
 from ci.scheduler import Stage
 
 # Without resumption each download has its own temporary file, so concurrent runs of Maven can share a local repository.
-MAVEN = ["mvn", "--batch-mode", "--no-transfer-progress", "-Ppeers", "-Daether.connector.resumeDownloads=false"]
+CONCURRENT_DOWNLOAD_OPTION = "-Daether.connector.resumeDownloads=false"
+MAVEN = ["mvn", "--batch-mode", "--no-transfer-progress", "-Ppeers", CONCURRENT_DOWNLOAD_OPTION]
 MIN_STAGE_SLOT_COUNT = 2
 # These stages run the packaged product.
 ARCHIVE_STAGE_NAMES = {"archive", "regressions"}
@@ -86,8 +87,7 @@ def create_stage(name: str, linted_modules: Sequence[str], archive: str, machine
         case "format":
             command = [*MAVEN, *select_projects(linted_modules), "spotless:check"]
         case "lint":
-            options = ["-Plint", "-Dspotless.check.skip", "--fail-at-end", f"--threads={job_count}"]
-            command = [*MAVEN, *select_projects(linted_modules), *options, "test-compile"]
+            command = ["scripts/lint", CONCURRENT_DOWNLOAD_OPTION, f"--threads={job_count}", *select_projects(linted_modules)]
         case "archive":
             command = ["scripts/test-package", archive]
         case "regressions":
