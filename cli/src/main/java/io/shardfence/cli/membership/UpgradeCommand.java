@@ -6,7 +6,7 @@ import io.shardfence.cli.support.ClusterCommand;
 import io.shardfence.cli.support.CommandGroup;
 import io.shardfence.cli.support.ExitCodes;
 import io.shardfence.cli.support.Table;
-import io.shardfence.protocol.VersionRange;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.CommandReply;
 import io.shardfence.protocol.wire.FinalizeUpgradeCommand;

@@ -15,11 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class ZoneRestartTest {
-    private static final List<String> ZONES = List.of("a", "b", "c", "a");
+    private static final List<String> ZONES = List.of("a", "b", "a");
 
-    /** Zone a has two of the four servers, and none of the coordinators. */
+    /** Zone a has two of the four servers. The last server and the coordinator have no zone. */
     @RegisterExtension
-    final TestCluster cluster = new TestCluster(new LocalClusterOptions(1, 0, null, layout -> {
+    final TestCluster cluster = new TestCluster(new LocalClusterOptions(1, 1, null, layout -> {
         int port = Ports.findFreeRange(3 * ZONES.size());
         for (String zone : ZONES) {
             layout.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, zone, port++, port++, port++);
@@ -33,11 +33,11 @@ class ZoneRestartTest {
                         .expectExitCode(0)
                         .out())
                 .contains("node can-restart --zone A --wait");
-        assertThat(listServersInMaintenance()).containsExactly("server-1", "server-4");
+        assertThat(listServersInMaintenance()).containsExactly("server-1", "server-3");
         waitUntil(
                 "zone a leads no shard",
                 () -> cluster.getAdmin().getShards().getShardsList().stream()
-                        .allMatch(shard -> List.of("server-2", "server-3").contains(shard.getLeader())));
+                        .allMatch(shard -> List.of("server-2", "server-4").contains(shard.getLeader())));
         assertThat(cluster.runCli("node", "can-restart", "--zone", "a", "--wait", "--timeout", "2m")
                         .expectExitCode(0)
                         .out())
@@ -45,7 +45,7 @@ class ZoneRestartTest {
         cluster.runCli("node", "can-restart", "--host", Ports.LOOPBACK_HOST).expectExitCode(3);
 
         cluster.killNode("server-1");
-        cluster.killNode("server-4");
+        cluster.killNode("server-3");
 
         try (ShardfenceClient client =
                 ShardfenceClient.connect(cluster.getLocalCluster().getClusterFile(), Duration.ofMinutes(2))) {

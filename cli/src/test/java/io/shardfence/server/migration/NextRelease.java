@@ -3,7 +3,7 @@ package io.shardfence.server.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.cli.fixture.Cli;
-import io.shardfence.protocol.VersionRange;
+import io.shardfence.protocol.env.VersionRange;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class NextRelease {
         arguments.add(editSource(
                 directory,
                 "core/protocol",
-                "protocol/VersionRange",
+                "protocol/env/VersionRange",
                 "SUPPORTED = .*;",
                 "SUPPORTED = new VersionRange(%d, %d);".formatted(OLD_VERSION, NEW_VERSION)));
         arguments.add(editSource(

@@ -1,5 +1,6 @@
 package io.shardfence.protocol;
 
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CoordinatorHeartbeat;
 import io.shardfence.protocol.wire.DiskSize;
 import io.shardfence.protocol.wire.LegacyPlacement;

@@ -3,8 +3,8 @@ package io.shardfence.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.HelloFields;
 import io.shardfence.protocol.wire.HelloFields.Kind;
 import io.shardfence.protocol.wire.HistoryStatus;

@@ -1,13 +1,13 @@
 package io.shardfence.transport;
 
 import io.netty.channel.Channel;
-import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.Tracer;
 import io.shardfence.protocol.env.TransferThread;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;

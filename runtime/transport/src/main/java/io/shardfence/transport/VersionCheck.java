@@ -1,6 +1,6 @@
 package io.shardfence.transport;
 
-import io.shardfence.protocol.VersionRange;
+import io.shardfence.protocol.env.VersionRange;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.shardfence.config.ClusterFile;
-import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.env.TransferThread;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.Envelope;
 import io.shardfence.protocol.wire.HistoryStatus;
 import io.shardfence.protocol.wire.NodeInfo;

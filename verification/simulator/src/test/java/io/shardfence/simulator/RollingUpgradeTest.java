@@ -10,7 +10,7 @@ import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.fakes.LinkProfile;
 import io.shardfence.protocol.Topologies;
-import io.shardfence.protocol.VersionRange;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.AdminRequest;
 import io.shardfence.protocol.wire.JobState;
 import io.shardfence.protocol.wire.Outcome;

@@ -1,6 +1,5 @@
 package io.shardfence.protocol.env;
 
-import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.wire.VersionReport;
 import java.util.function.IntConsumer;
 

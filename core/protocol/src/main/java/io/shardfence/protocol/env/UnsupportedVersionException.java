@@ -1,7 +1,5 @@
 package io.shardfence.protocol.env;
 
-import io.shardfence.protocol.VersionRange;
-
 /** The cluster has finalized a version that this build lacks. The node must stop, and its disk is valid for a later build. */
 public final class UnsupportedVersionException extends RuntimeException {
     private static final long serialVersionUID = 1;

@@ -1,8 +1,8 @@
 package io.shardfence.server.migration;
 
-import io.shardfence.protocol.VersionRange;
 import io.shardfence.protocol.env.Network;
 import io.shardfence.protocol.env.NodeVersion;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.storage.directory.DataDirectory;
 import io.shardfence.storage.directory.DirectoryFormat;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.shardfence.storage.directory;
 
-import io.shardfence.protocol.VersionRange;
+import io.shardfence.protocol.env.VersionRange;
 import java.util.Arrays;
 import java.util.Optional;
 

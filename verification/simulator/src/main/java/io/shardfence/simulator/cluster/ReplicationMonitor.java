@@ -1,7 +1,7 @@
 package io.shardfence.simulator.cluster;
 
 import io.shardfence.protocol.Groups;
-import io.shardfence.protocol.VersionRange;
+import io.shardfence.protocol.env.VersionRange;
 import io.shardfence.protocol.wire.CoordinatorAction;
 import io.shardfence.protocol.wire.RaftBatch;
 import io.shardfence.protocol.wire.RaftMessage;

@@ -1,4 +1,4 @@
-package io.shardfence.protocol;
+package io.shardfence.protocol.env;
 
 /**
  * The cluster versions that a build supports, inclusive. The cluster version selects the formats that nodes write and the way in
