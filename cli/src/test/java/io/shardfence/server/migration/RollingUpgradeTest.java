@@ -46,6 +46,8 @@ class RollingUpgradeTest {
         List<String> nodes = cluster.getLocalCluster().getClusterFile().nodes().stream()
                 .map(NodeEntry::name)
                 .toList();
+        // Its placement rule keeps the balancer from copying these rows, which would hide a divergence from the scrub.
+        cluster.runCli("reshard", "--range", "25%..100%", "--to", "0", "--wait").expectExitCode(0);
         runLauncher(newLauncher, "export", "--output", directory.resolve("rows").toString())
                 .expectExitCode(0);
         try (ContinuousLoad load = new ContinuousLoad(cluster, "mixed", true)) {
