@@ -40,6 +40,17 @@ index. On real processes a test edits three source files into a next release wit
 of the product. Its first feature turned a `SET` into a `SET_IF_ABSENT`. Two servers stopped at the finalization, because the key had not
 been prefetched. That was a fault of the test's feature, and it showed that all replicas do switch.
 
+Two weaknesses showed later:
+
+- With one replica made to ignore the gate, the process test still passed. The balancer had recopied every row from a leader, so the final
+  scrub had nothing to find. A placement rule now keeps three quarters of the rows in place, and that mutation fails.
+- The leader used heartbeats up to 2 s old, unless the node's connection had closed. After a change to the relays a finalization passed
+  100 ms after a crash, probably because the closing is ignored for a relayed server. That is safe, but a power failure had always had
+  the same gap. The leader now waits for a heartbeat from after the request, which costs up to 0.5 s.
+
+Removing the check of the version from `NodeVersion` failed 15 of the simulator's 24 seeds. Removing the wait of a copy, or a check
+of unknown fields, fails a scripted test.
+
 ## Not done
 
 - No test fails when a contributor changes how an entry is applied and forgets the gate. That needs a run against the previous release's real build.

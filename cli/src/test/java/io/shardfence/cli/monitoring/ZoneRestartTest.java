@@ -22,7 +22,8 @@ class ZoneRestartTest {
     final TestCluster cluster = new TestCluster(new LocalClusterOptions(1, 1, null, layout -> {
         int port = Ports.findFreeRange(3 * ZONES.size());
         for (String zone : ZONES) {
-            layout.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, zone, port++, port++, port++);
+            layout.addNode(NodeEntry.Role.SERVER, Ports.LOOPBACK_HOST, zone, port, port + 1, port + 2);
+            port += 3;
         }
         layout.setShardCount(4).setChunkCount(8);
     }));

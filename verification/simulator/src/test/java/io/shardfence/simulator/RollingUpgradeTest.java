@@ -124,8 +124,7 @@ class RollingUpgradeTest {
         upgradeNode(last, NEW_RELEASE);
         assertThat(finalizeUpgrade(OUTCOME_STATUS_REJECTED).getReason()).contains("a hold stands");
         simulation.requireOutcome(Commands.createStartByHold("start", "default"), OUTCOME_STATUS_OK);
-        last.getProcess().crash();
-        cluster.getScheduler().runFor(100);
+        last.getProcess().powerOff();
         assertThat(finalizeUpgrade(OUTCOME_STATUS_REJECTED).getReason())
                 .contains("silent", last.getInfo().getName());
         upgradeNode(last, NEW_RELEASE);

@@ -7,6 +7,9 @@ import io.shardfence.protocol.wire.AdminRequest;
 public interface AdminCall {
     AdminRequest getRequest();
 
+    /** Returns when this node received the request, on its monotonic clock. */
+    long getArrivalMs();
+
     boolean isAnswered();
 
     /** Answers with the result of {@code task}, whose steps yield to all other work and end with this leader's term. */

@@ -212,6 +212,10 @@ public final class Leader implements StateListener {
         if ((dependsOnReports(request) && context.awaitsFirstReports()) || awaitsFirstWitnesses(request)) {
             return false;
         }
+        // An earlier heartbeat may be of a process that the operator has stopped in order to roll it back.
+        if (request.getCommand().hasFinalizeUpgrade() && context.liveness().awaitsHeartbeatAfter(call.getArrivalMs())) {
+            return false;
+        }
         if (request.hasCommand()) {
             return stopGrace.submitCall(call);
         }

@@ -123,6 +123,11 @@ public final class NodeLiveness {
         return !isExpired(startMs);
     }
 
+    /** Returns whether some node still counts as alive, although its last heartbeat arrived no later than {@code timeMs}. */
+    public boolean awaitsHeartbeatAfter(long timeMs) {
+        return entries.values().stream().anyMatch(entry -> isAlive(entry) && entry.receivedMs <= timeMs);
+    }
+
     public boolean isAlive(int node) {
         Entry entry = entries.get(node);
         return entry != null && isAlive(entry);

@@ -66,6 +66,7 @@ public final class RequestRouter {
         final Origin origin;
         final RequestClass requestClass;
         final long forwardId = nextForwardId++;
+        final long arrivalMs = env.scheduler().getNowMs();
         final long deadlineMs;
         final Scheduler.Cancellable timer;
         /** After a handover, the command that records the step-down replaces it. */
@@ -99,6 +100,11 @@ public final class RequestRouter {
         @Override
         public AdminRequest getRequest() {
             return request;
+        }
+
+        @Override
+        public long getArrivalMs() {
+            return arrivalMs;
         }
 
         @Override
