@@ -1,6 +1,7 @@
 /*
  * Which Raft messages a coordinator takes from a node that its state does not name. That node is added, all other disks are
- * restored from before, and `node add` may assign its id again. Any coordinator can lag, restart or be without a leader.
+ * restored from before, and `node add` may assign its id again. Any coordinator can lag or restart. Unlike in
+ * verification.pml the later node may be verified or introduced, as by a node that the restore has missed.
  */
 
 #include "checks.pml"
@@ -10,11 +11,11 @@ mtype = {
   DiscardedIdIsAdmittedAgain /* reachability goal */
 };
 mtype = {
-  timeout_admits_any_coordinator, /* the record of discarded coordinators does not bind a replica without a leader */
+  sponsor_admits_any_coordinator, /* the record of discarded coordinators does not bind a verified or introduced one */
   only_leader_hears_coordinator,  /* a follower does not report join ids */
   id_identifies_coordinator,      /* the record has no join id */
-  follower_discards_coordinator,  /* a replica with a leader decides by its own state */
-  unknown_coordinator_is_refused  /* no timeout admits an unknown coordinator */
+  follower_discards_coordinator,  /* a replica decides by its own state */
+  unknown_coordinator_is_refused  /* nothing admits an unknown coordinator */
 };
 
 /* Join ids. */
@@ -30,7 +31,7 @@ mtype = {
 byte entries[MAX_INDEX], commitIndex;
 byte appliedIndex[COORDINATORS], assignedJoinId[COORDINATORS];
 byte discardedJoinIds[COORDINATORS], unmatchedJoinIds[COORDINATORS]; /* bit sets */
-bool isTimedOut[COORDINATORS];
+bool hasSponsor[COORDINATORS];
 byte leader;
 bool hasLostNode, isRestored, hasCurrentNode;
 /* A coordinator has heard the lost node and not restarted since, and later the group has had nothing left to commit or apply. */
@@ -88,19 +89,19 @@ inline ReportJoinId(n, joinId) {
 
 #define isDiscarded(n, joinId) \
   (HAS_RACE(id_identifies_coordinator) -> discardedJoinIds[n] != 0 : CONTAINS(discardedJoinIds[n], joinId))
-#define admitsUnknownNode(n) (isTimedOut[n] && !HAS_RACE(unknown_coordinator_is_refused))
+#define admitsUnknownNode(n) (hasSponsor[n] && !HAS_RACE(unknown_coordinator_is_refused))
 #define accepts(n, joinId) \
-  ((!isDiscarded(n, joinId) || (isTimedOut[n] && HAS_RACE(timeout_admits_any_coordinator))) && \
+  ((!isDiscarded(n, joinId) || (hasSponsor[n] && HAS_RACE(sponsor_admits_any_coordinator))) && \
    (assignedJoinId[n] != NONE || admitsUnknownNode(n)))
 
 inline ReceiveBatch(n, joinId) {
   printf("STEP ReceiveBatch node=%d join_id=%d\n", n, joinId);
   check(DiscardedCoordinatorIsRefused, joinId != LOST || !isSettled || !accepts(n, joinId));
-  check(AddedCoordinatorIsAdmitted, joinId != CURRENT || accepts(n, joinId) || (!isTimedOut[n] && assignedJoinId[n] == NONE));
+  check(AddedCoordinatorIsAdmitted, joinId != CURRENT || accepts(n, joinId) || (!hasSponsor[n] && assignedJoinId[n] == NONE));
   markGoal(DiscardedIdIsAdmittedAgain, joinId == CURRENT && isSettled && assignedJoinId[n] == NONE && accepts(n, joinId));
   hearingNodes = hearingNodes | (joinId == LOST -> BIT(n) : 0);
   if
-  :: isUnmatched(n, joinId) && HAS_RACE(follower_discards_coordinator) && !isTimedOut[n] ->
+  :: isUnmatched(n, joinId) && HAS_RACE(follower_discards_coordinator) && !hasSponsor[n] ->
      discardedJoinIds[n] = discardedJoinIds[n] | BIT(joinId)
   :: else -> unmatchedJoinIds[n] = unmatchedJoinIds[n] | (isUnmatched(n, joinId) -> BIT(joinId) : 0)
   fi
@@ -110,7 +111,7 @@ inline Restart(n) {
   printf("STEP Restart node=%d\n", n);
   unmatchedJoinIds[n] = 0;
   hearingNodes = hearingNodes & ~BIT(n);
-  isTimedOut[n] = false
+  hasSponsor[n] = false
 }
 
 #define isIdle(n) (appliedIndex[n] == commitIndex && !canReport(n, LOST))
@@ -121,7 +122,7 @@ inline Restart(n) {
   :: ACTION(hasCurrentNode, ReceiveBatch(n, CURRENT)) \
   :: ACTION(canReport(n, LOST), ReportJoinId(n, LOST)) \
   :: ACTION(canReport(n, CURRENT), ReportJoinId(n, CURRENT)) \
-  :: ACTION(isRestored && !isTimedOut[n], printf("STEP ExceedLeaderTimeout node=%d\n", n); isTimedOut[n] = true) \
+  :: ACTION(isRestored && !hasSponsor[n], printf("STEP VerifyOrIntroduceSender node=%d\n", n); hasSponsor[n] = true) \
   :: ACTION(isRestored && leader != n, printf("STEP BecomeLeader node=%d\n", n); leader = n) \
   :: ACTION(isRestored, Restart(n))
 

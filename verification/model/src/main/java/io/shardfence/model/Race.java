@@ -143,37 +143,24 @@ public enum Race implements KnownRace {
             Bounds.LOST_TOPOLOGIES, "LostPlacementIsNotAdopted", "A follower relays a topology that no leader has."),
     VERSION_NAMES_TOPOLOGY(
             Bounds.LOST_TOPOLOGIES, "ServerConverges", "Topologies match if their versions and placements do."),
-    NO_CREATION_ID(Bounds.RECREATED_CLUSTER, "CreationsStayApart", "Only the file's cluster id identifies a cluster."),
-    CONNECTION_OUTLIVES_ID(
-            Bounds.RECREATED_CLUSTER,
-            "CreationsStayApart",
-            "A node that learns its creation id keeps its connections."),
-    COORDINATORS_COMPARE_LATE(
-            Bounds.RECREATED_CLUSTER,
-            "CreationsStayApart",
-            "Coordinators compare no creation ids until a shard has formed."),
-    RELAY_OMITS_CREATION(
-            Bounds.RECREATED_CLUSTER, "FormedClusterIgnoresOldServer", "A relayed message names no creation id."),
-    COORDINATORS_REFUSE_EARLY(
-            Bounds.KEPT_SERVERS,
-            "KeptServersAreHeard",
-            "Coordinators refuse servers of another creation before a shard has formed."),
-    OLD_REPORT_ACTIVATES(
-            Bounds.KEPT_SERVERS, "KeptServersAreHeard", "A report of an earlier creation activates a shard."),
-    UNASSIGNED_NODE_REPORTS(
-            Bounds.JOINER_AFTER_RESTORE, "RestoreIsNoRollback", "A node without an assigned id can log the rollback."),
-    ID_IDENTIFIES_NODE(
-            Bounds.JOINER_AFTER_RESTORE,
-            "RestoreIsNoRollback",
-            "A node whose id was assigned again counts as that member."),
-    UNKNOWN_NODE_REPLICATES(
-            Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A server takes Raft messages from any node."),
-    SUSPENSION_IS_VOLATILE(
-            Bounds.JOINER_AFTER_RESTORE, "DiscardedLogIsNotFollowed", "A restart ends a server's suspension."),
-    TIMEOUT_ADMITS_ANY_COORDINATOR(
+    NO_HISTORY_ID(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "Only the file's cluster id identifies a cluster."),
+    CONNECTION_OUTLIVES_ID(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "A node that learns its history id keeps its connections."),
+    RELAY_OMITS_HISTORY(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "A relayed message names no history id."),
+    BOOTSTRAP_BESIDE_A_HISTORY(Bounds.SECOND_BOOTSTRAP, "BootstrapHidesNoRow", "The first leader draws an id although a node has a history."),
+    BOOTSTRAP_WITHOUT_ANSWERS(Bounds.SECOND_BOOTSTRAP, "BootstrapHidesNoRow", "The first leader does not wait for a silent node."),
+    QUORUM_ACTIVATES_SHARD(Bounds.SECOND_BOOTSTRAP, "ActiveShardHasASpare", "A shard becomes active before all of its replicas have recovered."),
+    UNVERIFIED_SERVER_SERVES(Bounds.LATER_NODES, "LaterNodeIsSilent", "A server answers clients before it is verified."),
+    RESTART_VERIFIES_ITSELF(Bounds.LATER_NODES, "LaterNodeIsSilent", "A process begins as verified."),
+    LEADER_VERIFIES_ITSELF(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A coordinator leader is verified without the witness shards."),
+    PEER_VERIFIES_ANY_NODE(Bounds.LATER_NODES, "LaterNodeIsSilent", "A peer verifies a node that its topology lacks."),
+    ID_IDENTIFIES_NODE(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node whose id was assigned again counts as that member."),
+    UNKNOWN_NODE_REPLICATES(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node takes Raft messages from any peer."),
+    ANY_NODE_INTRODUCES(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node that the topology lacks can introduce another."),
+    NO_INTRODUCTION(Bounds.COLD_START, "ColdStartEnds", "A node admits an unknown peer only if that is verified."),
+    SPONSOR_ADMITS_ANY_COORDINATOR(
             Bounds.LATER_COORDINATOR,
             "DiscardedCoordinatorIsRefused",
-            "A coordinator without a leader takes Raft messages from any node."),
+            "A verified or introduced coordinator is admitted even if it is discarded."),
     ONLY_LEADER_HEARS_COORDINATOR(
             Bounds.LATER_COORDINATOR,
             "DiscardedCoordinatorIsRefused",
@@ -187,7 +174,7 @@ public enum Race implements KnownRace {
             "AddedCoordinatorIsAdmitted",
             "A follower discards a coordinator that its own state lacks."),
     UNKNOWN_COORDINATOR_IS_REFUSED(
-            Bounds.LATER_COORDINATOR, "AddedCoordinatorIsAdmitted", "No timeout admits an unknown coordinator."),
+            Bounds.LATER_COORDINATOR, "AddedCoordinatorIsAdmitted", "Nothing admits an unknown coordinator."),
     TERM_IDENTIFIES_ENTRY(
             Bounds.RESTORED_VOLUMES, "AcknowledgedEntryIsHeld", "Logs match if their terms and indexes do."),
     LATE_LOG_WINS_VOTE(Bounds.RESTORED_VOLUMES, "ServedEntrySurvives", "A vote compares only the ends of two logs."),
