@@ -1,4 +1,6 @@
-# bootstrap-3: an empty shard hides the rows of an intact one (open for plain reads)
+# bootstrap-3: an empty shard hides the rows of an intact one
+
+**Fixed in 0.7.0** by [explicit history](../decisions/explicit-history.md): a bootstrap waits until every node of the file has answered that it is empty, which is the attempt that is rejected below. An empty cluster loses nothing by waiting, and its operator is present. A server that the file lacks is still not seen. `BootstrapTest` and `SecondBootstrapTest`, which replaces `EmptiedShardTest`, cover it. The rest of this file describes 0.6.2.
 
 **Found by** a model testing [new bootstraps](bootstrap-1.md#emptied-servers). The coordinators and all servers of a shard lose their disks, and that shard forms before an old server is heard.
 It then serves its initial chunks, although they had moved to an intact shard.

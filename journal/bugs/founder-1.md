@@ -1,5 +1,7 @@
 # founder-1: an absent founder counted as an empty disk
 
+**Fixed in 0.7.0** by [explicit history](../decisions/explicit-history.md): a shard becomes active only when every replica has recovered, so no founder is absent from an active shard, and the list of founders is gone. `FirstStartTest.shardSurvivesAnEmptyDiskBeforeTheFounderHasItsReplica` covers it. The rest of this file describes 0.6.2.
+
 **Found by** the simulator, in one of about 60,000 seeds: 303177 on commit 6c4d48d5. A shard [formed without a lost founder](operator-10.md). A second replica then lost its disk, and the founder returned. The shard never served again.
 
 **Cause.** The founder never had a replica, so it joined with an empty one. Two empty disks of three wait, although the third holds every write.

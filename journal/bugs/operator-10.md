@@ -1,5 +1,7 @@
 # operator-10: a founder that died left its shards forming
 
+**The remainder was fixed in 0.7.0** by [explicit history](../decisions/explicit-history.md): the permit stays, but the lost founder is replaced before the shard becomes active. One cut link between two founders now does keep a shard forming, which is accepted because it has no data. `FirstStartTest.shardSurvivesAFounderThatDiesAsSoonAsItIsActive` covers it. The rest of this file describes 0.6.2.
+
 **Found by** a model testing the operator's commands. A server died just before `shard add`. The new shards never formed, and the server could not be removed, until `recover --trust-disks`.
 
 **Cause.** A founder cannot tell a first start from one on a wiped disk, so it recovers like any replica, and needs both peers.

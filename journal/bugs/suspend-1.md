@@ -1,5 +1,7 @@
 # suspend-1, suspend-4: a later coordinator took over a running restored cluster
 
+**Since 0.7.0** no timeout admits a coordinator, and a sole one resigns only for a peer that it admits: see [explicit history](../decisions/explicit-history.md). That closed the first three cases of manual-2 below. The record of discarded coordinators stays, for one that a node outside the restore verifies or introduces.
+
 **Found by** a model testing the fix of [manual-1](manual-1.md). A coordinator that joined after the volume snapshots started with its directory, and was ignored at first. At the next 5 s without a leader its higher term won, and an
 acknowledged stop was gone (suspend-1). Beside a restored sole coordinator it needed no outage (suspend-4).
 

@@ -110,6 +110,7 @@ public final class StatusCommand extends ClusterCommand {
         StringJoiner text = new StringJoiner("\n")
                 .add("Health:   " + describeHealth(status))
                 .add("Leader:   " + Text.escapeUnprintable(status.getLeader()) + ", term " + status.getTerm())
+                .add("History:  " + Text.escapeUnprintable(status.getHistoryId()))
                 .add("Nodes:    " + describeDownNodes(status.getDownNodesList()))
                 .add("Map:      version " + status.getMapVersion() + ", " + status.getChunkCount() + " chunks, "
                         + status.getServingShardCount() + " of " + status.getShardCount() + " shards serving")

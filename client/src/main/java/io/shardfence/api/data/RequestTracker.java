@@ -20,7 +20,7 @@ final class RequestTracker {
 
     private final Set<Request<?>> requests = ConcurrentHashMap.newKeySet();
     private final AtomicLong queuedBytes = new AtomicLong();
-    private volatile @Nullable String closeReason;
+    private volatile @Nullable Failure refusal;
 
     /** Why a request got no result from the cluster. {@code UNKNOWN} means that it may have been sent. */
     record Failure(Status status, String reason) {}
@@ -48,12 +48,12 @@ final class RequestTracker {
     <T> CompletableFuture<T> submitRequest(
             Executor eventLoop, int byteCount, Function<Failure, T> failureMapper, Consumer<Consumer<T>> starter) {
         Request<T> request = new Request<>(failureMapper);
-        // Registered before closeReason is read, so that either this thread or failRequests completes it.
+        // Registered before refusal is read, so that either this thread or failRequests completes it.
         requests.add(request);
-        String reason = closeReason;
+        Failure failure = refusal;
         long chargedBytes = (long) byteCount + REQUEST_OVERHEAD_BYTES;
-        if (reason != null) {
-            request.failRequest(Status.UNAVAILABLE, reason);
+        if (failure != null) {
+            request.failRequest(failure.status(), failure.reason());
         } else if (queuedBytes.get() > MAX_QUEUED_BYTES) {
             request.failRequest(Status.OVERLOADED, "over " + MAX_QUEUED_BYTES + " bytes of requests wait to be sent");
         } else {
@@ -70,9 +70,15 @@ final class RequestTracker {
         return request.future;
     }
 
-    /** Fails every pending and future request. */
-    void failRequests(String reason) {
-        closeReason = reason;
+    /** Fails every pending request as {@code UNKNOWN}, and every later one with {@code status}. */
+    void failRequests(Status status, String reason) {
+        refusal = new Failure(status, reason);
         requests.forEach(request -> request.failRequest(Status.UNKNOWN, reason));
+    }
+
+    /** Returns the status of a read that failed with {@code status}. Unlike a write, it has no effect that could be unknown. */
+    Status getReadStatus(Status status) {
+        Failure failure = refusal;
+        return failure != null && failure.status() == Status.HISTORY_CHANGED ? Status.HISTORY_CHANGED : status;
     }
 }

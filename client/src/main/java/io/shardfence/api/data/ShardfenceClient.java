@@ -79,11 +79,12 @@ public final class ShardfenceClient implements AutoCloseable {
         this.file = file;
         this.timeoutMs = timeoutMs;
         this.restoreToken = restoreToken;
-        runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests("the client failed: " + cause));
+        runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
         writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::executeUnlessCancelled);
         runtime.execute(() -> client.setUnchangedRefreshListener(this::reloadContactNodes));
+        runtime.execute(() -> client.setHistoryChangeListener(reason -> tracker.failRequests(Status.HISTORY_CHANGED, reason)));
         runtime.addEndpoint(client);
     }
 
@@ -215,7 +216,7 @@ public final class ShardfenceClient implements AutoCloseable {
             return CompletableFuture.completedFuture(
                     DataResult.createFailure(Status.INVALID, "only a restore may send " + kind));
         }
-        return submitOperation(
+        return submitOperation(kind,
                 key.size() + value.size(),
                 Function.identity(),
                 (isCancelled, callback) ->
@@ -337,7 +338,7 @@ public final class ShardfenceClient implements AutoCloseable {
     @Override
     public void close() {
         runtime.close();
-        tracker.failRequests("the client is closed");
+        tracker.failRequests(Status.UNAVAILABLE, "the client is closed");
     }
 
     /** Reads the cluster file on its own thread, because the file system may hang. */
@@ -399,23 +400,24 @@ public final class ShardfenceClient implements AutoCloseable {
             ByteString key,
             ByteString value,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder) {
-        return submitOperation(
+        return submitOperation(kind,
                 key.size() + value.size(),
                 decoder,
                 (isCancelled, callback) -> writes.addWrite(kind, key, value, timeoutMs, isCancelled, callback));
     }
 
     /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */
-    private <T> CompletableFuture<T> submitOperation(
+    private <T> CompletableFuture<T> submitOperation(OperationKind kind,
             int byteCount,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder,
             BiConsumer<BooleanSupplier, Consumer<DataResult>> starter) {
         CompletableFuture<DataResult> result = new CompletableFuture<>();
         CompletableFuture<T> decoded = decoder.apply(result);
+        boolean isRead = kind == OperationKind.OPERATION_KIND_GET || kind == OperationKind.OPERATION_KIND_EXISTS;
         var unused = tracker.<DataResult>submitRequest(
                         runtime,
                         byteCount,
-                        failure -> new DataResult(failure.status(), ByteString.EMPTY, failure.reason()),
+                        failure -> DataResult.createFailure(isRead ? tracker.getReadStatus(failure.status()) : failure.status(), failure.reason()),
                         callback -> starter.accept(decoded::isDone, callback))
                 .thenAccept(result::complete);
         return decoded;
@@ -433,7 +435,7 @@ public final class ShardfenceClient implements AutoCloseable {
         return tracker.submitRequest(runtime, 0, ShardfenceClient::createFailedQuery, starter)
                 .thenApply(result -> {
                     if (!result.isOk()) {
-                        throw new ShardfenceException(Status.UNAVAILABLE, result.reason());
+                        throw new ShardfenceException(tracker.getReadStatus(Status.UNAVAILABLE), result.reason());
                     }
                     return result.reply();
                 });

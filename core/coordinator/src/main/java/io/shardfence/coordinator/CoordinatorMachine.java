@@ -55,6 +55,7 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
             HealthProber prober,
             OperationRates operationRates,
             RequestRouter router,
+            Bootstrap bootstrap,
             Consumer<Topology> topologyListener) {}
 
     CoordinatorMachine(Host host, KeyValueStore store, Replica replica) {
@@ -145,7 +146,15 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
                     host.prober(),
                     host.operationRates());
             leader.start();
-        } else if (initializationTerm != term) {
+        } else {
+            proposeInitialization();
+        }
+    }
+
+    /** Begins the cluster's log, if this replica leads an empty one and every node has answered that it is empty. */
+    void proposeInitialization() {
+        long term = replica.getTerm();
+        if (state == null && replica.isLeader() && initializationTerm != term && host.bootstrap().canDrawHistoryId()) {
             ClusterSpec.Builder spec = host.spec().toBuilder();
             spec.getTopologyBuilder().setHistoryId(Histories.drawId(host.env().random()));
             spec.getTopologyBuilder()

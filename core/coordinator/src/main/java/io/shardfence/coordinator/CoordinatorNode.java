@@ -1,4 +1,5 @@
 package io.shardfence.coordinator;
+import io.shardfence.protocol.Verification;
 
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.leader.Leader;
@@ -61,13 +62,12 @@ public final class CoordinatorNode implements Endpoint {
     /** Fewer voters have no quorum without one of them, and five recover without a token. */
     private static final int TOKEN_VOTER_COUNT = 3;
 
-    /** Longer than an election, and than the start of the other restored coordinators by one script. */
-    private static final long UNKNOWN_COORDINATOR_DELAY_MS = 5_000;
-
     private final Environment env;
     private final NodeHistory history;
     private final ClusterSpec spec;
-    private final boolean bootstrap;
+    private final boolean foundsGroup;
+    private final Bootstrap bootstrap;
+    private final Verification verification;
     private final ShardReports reports;
     private final NodeLiveness liveness;
     private final HealthProber prober;
@@ -78,40 +78,38 @@ public final class CoordinatorNode implements Endpoint {
     private final ServerLinks links;
     private final LinkHandover handover;
     private final PossibleVoters possibleVoters;
-    /** The peers whose last heartbeat was of a discarded history. Their ids may be those of members. */
-    private final Set<Integer> discardedServers = new TreeSet<>();
     /** A later coordinator may not know the leader, so heartbeats report these to it. */
     private final Set<CoordinatorIdentity> unmatchedCoordinators = new LinkedHashSet<>();
 
     private Topology topology;
-    private long leaderOrStartTimeMs;
     private Consumer<Topology> topologyListener = changed -> {};
     private @Nullable LocalReplica machine;
 
-    /** {@code spec} takes effect only if the log is empty. With {@code bootstrap}, an empty disk founds the group. */
+    /** {@code spec} takes effect only if the log is empty. With {@code foundsGroup}, an empty disk founds the group if {@link Bootstrap} allows it. */
     public CoordinatorNode(
             Environment directEnv,
             LogStore logStore,
             StateStore stateStore,
             HistoryStore historyStore,
             ClusterSpec spec,
-            boolean bootstrap,
+            boolean foundsGroup,
             CoordinatorRules rules,
             RaftOptions raftOptions) {
         history = new NodeHistory(historyStore, directEnv.network());
         links = new ServerLinks(directEnv, this::isLeader, history);
         env = directEnv.withNetwork(links);
         this.spec = spec;
-        this.bootstrap = bootstrap;
+        this.foundsGroup = foundsGroup;
+        bootstrap = new Bootstrap(directEnv, history, spec.getTopology());
         topology = spec.getTopology();
         reports = new ShardReports(env.scheduler());
         operationRates = new OperationRates(env.scheduler(), reports);
         inbox = new ServerInbox(env.scheduler(), new InboxHandler());
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
-        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history);
+        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history, bootstrap::explainWait);
         CoordinatorMachine.Host host = new CoordinatorMachine.Host(
-                env, rules, spec, reports, liveness, prober, operationRates, router, this::setTopology);
+                env, rules, spec, reports, liveness, prober, operationRates, router, bootstrap, this::setTopology);
         raftHost = new RaftHost(
                 env,
                 logStore,
@@ -136,6 +134,7 @@ public final class CoordinatorNode implements Endpoint {
                 () -> machine == null ? null : machine.getState(),
                 this::areDecisionsWitnessed);
         raftHost.setGrowthEvidence(possibleVoters);
+        verification = new Verification(env, history, raftHost::isKnownMember);
         handover = new LinkHandover(env, liveness, raftHost);
     }
 
@@ -145,17 +144,14 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     public void start() {
-        leaderOrStartTimeMs = env.scheduler().getNowMs();
         updateNodes();
         raftHost.start();
-        List<Integer> founders = Membership.getMembers(spec.getTopology(), NodeRole.NODE_ROLE_COORDINATOR);
-        if (bootstrap) {
-            raftHost.bootstrapGroup(Groups.COORDINATOR, founders);
-        }
-        raftHost.joinGroup(Groups.COORDINATOR, founders);
+        advanceBootstrap();
+        raftHost.joinGroup(Groups.COORDINATOR, listFounders());
         env.scheduler().repeat(TICK_INTERVAL_MS, this::runTick);
         env.scheduler().repeat(NodeLiveness.HEARTBEAT_INTERVAL_MS, this::exchangeHeartbeats);
         exchangeHeartbeats();
+        verification.start();
     }
 
     /** Ends the Raft traffic and leaves a shutdown token, if there are three voters and a shard can grant it. */
@@ -205,6 +201,15 @@ public final class CoordinatorNode implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
+        if (message.hasRaft() && isDiscardedCoordinator(peer, message.getRaft())) {
+            return;
+        }
+        if (verification.filterMessage(peer, message)) {
+            dispatchMessage(peer, message);
+        }
+    }
+
+    private void dispatchMessage(int peer, Envelope message) {
         if (machine == null || raftHost.getTransfers().getDetours().forwardMessage(env.network(), peer, message)) {
             return;
         }
@@ -226,7 +231,7 @@ public final class CoordinatorNode implements Endpoint {
 
     @Override
     public void onHistoryStatus(int peer, HistoryStatus status) {
-        history.recordPeerStatus(peer, status);
+        verification.onHistoryStatus(peer, status);
     }
 
     @Override
@@ -259,28 +264,32 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
-    private void onRaftBatch(int peer, RaftBatch batch) {
+    /** Also notes a sender that the state has neither added nor discarded, so that the leader logs it. */
+    private boolean isDiscardedCoordinator(int peer, RaftBatch batch) {
         ClusterState state = machine == null ? null : machine.getState();
+        if (state == null) {
+            return false;
+        }
         CoordinatorIdentity sender = CoordinatorIdentity.newBuilder()
                 .setNode(peer)
                 .setJoinId(batch.getJoinId())
                 .build();
-        if (peer <= 0 || (state != null && state.discardedCoordinators.contains(sender))) {
-            return;
-        }
-        boolean isUnmatched = state != null && state.discardedCoordinators.isUnmatched(sender);
-        if (isUnmatched) {
+        if (state.discardedCoordinators.isUnmatched(sender)) {
             unmatchedCoordinators.add(sender);
         }
+        return state.discardedCoordinators.contains(sender);
+    }
+
+    private void onRaftBatch(int peer, RaftBatch batch) {
+        if (peer <= 0) {
+            return;
+        }
         // A sole voter that may have an old disk must resign before it could discard the sender.
-        if ((isUnmatched || batch.getHeartbeat().getSharesGroup())
-                && !(isLeader() && possibleVoters.isUnknownToAllServers(peer))) {
+        if (batch.getJoinId() != 0 || batch.getHeartbeat().getSharesGroup()) {
             addPossibleVoter(peer);
         }
-        if (acceptsRaftMessages(peer)) {
-            raftHost.onMessage(peer, batch);
-            joinLeadersHistory();
-        }
+        raftHost.onMessage(peer, batch);
+        joinLeadersHistory();
     }
 
     /** The first entries of the log may be those of an ancestor, so an empty replica takes its history from its leader. */
@@ -291,19 +300,9 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
-    /**
-     * An unknown coordinator is of a discarded history, or this replica has missed its addition. In the second case the known
-     * members name it, or have no leader. See journal/bugs/manual-1.md.
-     */
-    private boolean acceptsRaftMessages(int peer) {
-        return !isUnknownNode(peer)
-                || raftHost.isKnownMember(peer)
-                || env.scheduler().getNowMs() - leaderOrStartTimeMs >= UNKNOWN_COORDINATOR_DELAY_MS;
-    }
-
     private boolean isUnknownNode(int peer) {
         ClusterState state = machine == null ? null : machine.getState();
-        return discardedServers.contains(peer) || (state != null && state.isUnknownNode(peer));
+        return state != null && state.isUnknownNode(peer);
     }
 
     private void onTokenRedemption(int peer, TokenRedemption redemption) {
@@ -347,7 +346,7 @@ public final class CoordinatorNode implements Endpoint {
         if (relayed.getMessage().hasServerHeartbeat()) {
             inbox.submitHeartbeat(relayed.getSource(), relayed.getMessage().getServerHeartbeat(), true);
         } else {
-            onMessage(relayed.getSource(), relayed.getMessage());
+            dispatchMessage(relayed.getSource(), relayed.getMessage());
         }
     }
 
@@ -358,17 +357,7 @@ public final class CoordinatorNode implements Endpoint {
     }
 
     private void onHeartbeat(int peer, ServerHeartbeat heartbeat, boolean isRelayed) {
-        ClusterState state = machine == null ? null : machine.getState();
         Leader leader = getLeader();
-        if (peer > 0 && (heartbeat.getSuspended() || (state != null && state.isFormerHolderOfId(peer, heartbeat)))) {
-            discardedServers.add(peer);
-            if (leader != null) {
-                leader.onDiscardedServerHeartbeat(peer, heartbeat);
-                links.acknowledgeHeartbeat(peer, heartbeat, isRelayed, null);
-            }
-            return;
-        }
-        discardedServers.remove(peer);
         if (peer > 0 && heartbeat.getSavedCoordinatorsCount() > 0) {
             heartbeat.getLinkedCoordinatorsList().forEach(this::addPossibleVoter);
             heartbeat.getSavedCoordinatorsList().forEach(this::addPossibleVoter);
@@ -386,15 +375,26 @@ public final class CoordinatorNode implements Endpoint {
         }
     }
 
-    private void runTick() {
-        int leaderId = machine == null ? 0 : machine.getReplica().getLeader();
-        if (leaderId != 0 && !isUnknownNode(leaderId)) {
-            leaderOrStartTimeMs = env.scheduler().getNowMs();
+    private List<Integer> listFounders() {
+        return Membership.getMembers(spec.getTopology(), NodeRole.NODE_ROLE_COORDINATOR);
+    }
+
+    private void advanceBootstrap() {
+        if (foundsGroup && bootstrap.canFoundGroup()) {
+            raftHost.bootstrapGroup(Groups.COORDINATOR, listFounders());
         }
+        if (machine instanceof CoordinatorMachine opened) {
+            opened.proposeInitialization();
+        }
+    }
+
+    private void runTick() {
+        advanceBootstrap();
         Leader leader = getLeader();
         ClusterState state = machine == null ? null : machine.getState();
         if (leader != null) {
             leader.onTick();
+            history.setVerified(history.isVerified() || leader.isHistoryInUse());
         } else if (state != null) {
             operationRates.onFollowerTick(state);
         }
@@ -407,6 +407,7 @@ public final class CoordinatorNode implements Endpoint {
     private void exchangeHeartbeats() {
         links.checkLinks();
         requestTokenGrant();
+        bootstrap.askNodes();
         ClusterState state = machine == null ? null : machine.getState();
         unmatchedCoordinators.removeIf(
                 coordinator -> state == null || !state.discardedCoordinators.isUnmatched(coordinator));
@@ -460,6 +461,7 @@ public final class CoordinatorNode implements Endpoint {
         env.network().setNodes(List.copyOf(nodes.values()));
         liveness.setNodes(topology.getNodesList());
         links.setTopology(topology);
+        verification.setTopology(topology);
     }
 
     private boolean areDecisionsWitnessed() {

@@ -55,15 +55,6 @@ final class PossibleVoters implements GrowthEvidence {
         savedCoordinators.put(server, coordinators);
     }
 
-    /** Returns whether no server names {@code coordinator}, and so many answer that its promotion would imply two old disks among them. */
-    boolean isUnknownToAllServers(int coordinator) {
-        List<Integer> servers = listServers();
-        return servers.size() >= MAX_WITNESS_COUNT
-                && servers.stream()
-                        .map(savedCoordinators::get)
-                        .allMatch(saved -> saved != null && !saved.contains(coordinator));
-    }
-
     @Override
     public List<Integer> listMissingWitnesses() {
         List<Integer> servers = listServers();

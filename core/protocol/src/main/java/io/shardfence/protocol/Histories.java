@@ -33,7 +33,11 @@ public final class Histories {
         return HexFormat.of().toHexDigits(id);
     }
 
-    /** @throws IllegalArgumentException unless {@code text} has at most 16 hexadecimal digits */
+    /**
+     * Reads the form of {@link #formatId}.
+     *
+     * @throws IllegalArgumentException unless {@code text} has at most 16 hexadecimal digits
+     */
     public static long parseId(String text) {
         return HexFormat.fromHexDigitsToLong(text);
     }

@@ -88,11 +88,20 @@ public final class NodeHistory {
         }
     }
 
-    /** Takes the calls of {@code Endpoint.onHistoryStatus}. */
-    public void recordPeerStatus(int peer, HistoryStatus peerStatus) {
-        if (peer > 0) {
-            peerStatuses.put(peer, peerStatus);
+    /** Announces the node's entry in the {@code join_ids} of its own topology. */
+    void setJoinId(long joinId) {
+        if (joinId != status.getJoinId()) {
+            status = status.toBuilder().setJoinId(joinId).build();
+            network.setHistoryStatus(status);
         }
+    }
+
+    long getJoinId() {
+        return status.getJoinId();
+    }
+
+    void recordPeerStatus(int peer, HistoryStatus peerStatus) {
+        peerStatuses.put(peer, peerStatus);
     }
 
     /** Returns what a process with the id {@code node} last announced, whatever its history, or the default instance. */
@@ -100,9 +109,14 @@ public final class NodeHistory {
         return peerStatuses.getOrDefault(node, HistoryStatus.getDefaultInstance());
     }
 
+    /** Returns whether a process with the id {@code node} has completed a handshake with this one. */
+    public boolean hasPeerStatus(int node) {
+        return peerStatuses.containsKey(node);
+    }
+
     private void saveHistory(ClusterHistory history) {
         store.saveHistory(history);
-        publishStatus(HistoryStatus.newBuilder().setHistory(history).build());
+        publishStatus(status.toBuilder().setHistory(history).setVerified(false).build());
     }
 
     private void publishStatus(HistoryStatus next) {

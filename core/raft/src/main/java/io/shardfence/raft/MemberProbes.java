@@ -70,6 +70,7 @@ final class MemberProbes {
                         .forEach(member::addSuspectedMembers);
             }
             Replicator replicator = leader.getReplicator(node);
+            member.setRecovered(replicator == null || replicator.isRecoveryComplete());
             if (member.getState() == ReplicaState.REPLICA_STATE_RECEIVING_SNAPSHOT) {
                 member.setRebuild(
                         replicator == null

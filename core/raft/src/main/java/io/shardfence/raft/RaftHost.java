@@ -297,10 +297,6 @@ public final class RaftHost {
         return knownMembers.contains(node);
     }
 
-    public boolean hasLeaderlessGroup() {
-        return host.groups.values().stream().anyMatch(group -> group.getLeader() == 0);
-    }
-
     /** Describes the replicas that need a snapshot. Until it is complete, each counts as an empty disk. */
     public List<RebuildStatus> describeRebuilds() {
         return host.groups.values().stream()

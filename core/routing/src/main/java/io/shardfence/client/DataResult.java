@@ -20,7 +20,9 @@ public record DataResult(Status status, ByteString value, String reason) {
         UNKNOWN,
         UNAVAILABLE,
         OVERLOADED,
-        INVALID
+        INVALID,
+        /** The cluster was created again, restored from volumes or recovered. Every later request of this client fails too. */
+        HISTORY_CHANGED
     }
 
     /** The result of a read with a size limit, if a higher limit is needed. */

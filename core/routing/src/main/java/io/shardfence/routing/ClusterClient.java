@@ -58,11 +58,11 @@ public final class ClusterClient implements Endpoint {
     /** With a {@code restoreToken} other than 0, shards serve the client only during that restore. */
     public ClusterClient(Environment env, Topology seed, long restoreToken) {
         this.env = env;
-        history = new ClientHistory(env);
         health = new PeerHealth(env.scheduler());
         admin = new AdminRequests(env, health);
         statusReads = new SharedStatusReads(admin);
         topology = new TopologyCache(env, admin, seed);
+        history = new ClientHistory(env, topology::requestRefresh);
         RouteTable routes = new RouteTable(env, topology, admin);
         LeaderCache leaders = new LeaderCache(topology, health);
         paths = new ServerPaths(env);
@@ -78,7 +78,12 @@ public final class ClusterClient implements Endpoint {
 
     @Override
     public void onHistoryStatus(int peer, HistoryStatus status) {
-        history.onPeerStatus(status);
+        history.onPeerStatus(peer, status);
+    }
+
+    /** {@code listener} gets the reason once only the nodes of another history answer. It may run again. */
+    public void setHistoryChangeListener(Consumer<String> listener) {
+        history.setChangeListener(listener);
     }
 
     public Topology getTopology() {
@@ -277,6 +282,7 @@ public final class ClusterClient implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
+        history.onMessage(peer);
         if (DataRelays.isReply(message)) {
             paths.onDirectReply(peer);
             onServerReply(peer, message);

@@ -86,19 +86,15 @@ final class HostedShards implements StateMachine.Factory {
         if (topology.getVersion() <= appliedTopology.getVersion()) {
             return;
         }
-        Topology previous = appliedTopology;
         appliedTopology = topology;
         for (ShardInfo info : topology.getShardsList()) {
             if (!isAssigned(info)) {
                 raftHost.removeGroupUnlessAddedAgain(info.getId(), topology.getVersion());
                 continue;
             }
-            if (info.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
+            if (info.getStatus() == ShardStatus.SHARD_STATUS_FORMING && !info.getReplacedFounder()) {
                 raftHost.bootstrapGroup(info.getId(), info.getReplicasList());
             } else {
-                if (hasMissedFormation(info, previous)) {
-                    raftHost.bootstrapGroup(info.getId(), info.getFoundersList());
-                }
                 raftHost.joinGroup(info.getId(), info.getReplicasList());
             }
             setTargetMembers(info.getId());
@@ -108,16 +104,6 @@ final class HostedShards implements StateMachine.Factory {
                 server.tableFiles().delete(file.table().getId());
             }
         }
-    }
-
-    /**
-     * A founder whose disk predates the shard has lost no replica, unless that disk is old. So it begins as it would have, and
-     * does not count as an empty disk. A wiped disk has no {@code previous} topology. See journal/bugs/founder-1.md.
-     */
-    private boolean hasMissedFormation(ShardInfo info, Topology previous) {
-        return previous.getVersion() > 0
-                && info.getId() >= previous.getShardsCount()
-                && info.getFoundersList().contains(server.env().nodeId());
     }
 
     private void setTargetMembers(int shard) {

@@ -1,4 +1,5 @@
 package io.shardfence.shard;
+import io.shardfence.protocol.Verification;
 
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.NodeHistory;
@@ -63,18 +64,14 @@ public final class ServerNode implements Endpoint {
     /** Long enough for an acknowledgement to arrive through a relay. */
     private static final long COORDINATOR_SILENCE_TIMEOUT_MS = 4_000;
 
-    /** Longer than an election. */
-    private static final long UNKNOWN_NODE_DELAY_MS = 5_000;
-
     /** XFS refuses writes while it still reports a few free blocks. */
     private static final long MAX_UNUSABLE_FREE_BYTES = 1 << 20;
 
     private static final int CAPACITY_PER_UNUSABLE_BYTE = 1_024;
     private static final byte[] TOPOLOGY_KEY = {'t'};
-    private static final byte[] SUSPENDED_KEY = {'u'};
 
     private final NodeHistory history;
-    private final PeerFilter peerFilter;
+    private final Verification verification;
     private final ServerContext server;
     private final TransferControl transferControl;
     private final HostedShards shards;
@@ -89,12 +86,10 @@ public final class ServerNode implements Endpoint {
     private int unsavedTopologyCount;
     private boolean hasReplacedStores;
     private long coordinatorHeartbeatTimeMs;
-    /** When this server last heard the coordinator leader, or had a leader in every group. */
-    private long leaderTimeMs;
 
     /** {@code seed} has version 0 and supplies addresses until a coordinator sends the topology. */
     public ServerNode(
-            Environment directEnv,
+            Environment env,
             LogStore logStore,
             StateStore stateStore,
             HistoryStore historyStore,
@@ -102,9 +97,7 @@ public final class ServerNode implements Endpoint {
             Topology seed,
             ShardRules rules,
             RaftOptions options) {
-        history = new NodeHistory(historyStore, directEnv.network());
-        peerFilter = new PeerFilter(directEnv.network(), this::acceptsUnknownNode);
-        Environment env = directEnv.withNetwork(peerFilter);
+        history = new NodeHistory(historyStore, env.network());
         ShardDirectory directory = new ShardDirectory(seed);
         relayedClients = new RelayedClients(env.network());
         coordinatorLinks = new CoordinatorLinks(env.withNetwork(relayedClients), directory, history::getId);
@@ -123,6 +116,7 @@ public final class ServerNode implements Endpoint {
                         env.scheduler(),
                         raftHost.getPacer(),
                         stateStore.getTableFiles().getMaxExportCount()));
+        verification = new Verification(server.env(), history, raftHost::isKnownMember);
         leaderWatches = new LeaderWatches(server.replies());
         transferControl = new TransferControl(server);
         shards = new HostedShards(server);
@@ -137,7 +131,6 @@ public final class ServerNode implements Endpoint {
     }
 
     public void start() {
-        leaderTimeMs = server.getNowMs();
         coordinatorHeartbeatTimeMs = server.getNowMs();
         byte[] stored = raftHost.getNodeStore().get(TOPOLOGY_KEY);
         if (stored != null) {
@@ -146,13 +139,14 @@ public final class ServerNode implements Endpoint {
         }
         history.joinHistoryOf(getTopology());
         savedCoordinators = Topologies.listCoordinators(getTopology());
-        setSuspended(raftHost.getNodeStore().get(SUSPENDED_KEY) != null);
         publishTopology();
         raftHost.start();
         shards.applyTopology(getTopology(), raftHost);
         server.env().scheduler().repeat(TICK_INTERVAL_MS, this::runTick);
         server.env().scheduler().repeat(HEARTBEAT_INTERVAL_MS, this::sendHeartbeats);
         sendHeartbeats();
+        history.addListener(this::onHistoryChange);
+        verification.start();
     }
 
     /** Ends the Raft traffic and leaves a shutdown token, if the coordinators can grant it. Otherwise the peers revoke this server. */
@@ -220,8 +214,13 @@ public final class ServerNode implements Endpoint {
 
     @Override
     public void onMessage(int peer, Envelope message) {
-        if (!peerFilter.acceptsMessage(peer, message)
-                || server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
+        if (verification.filterMessage(peer, message)) {
+            dispatchMessage(peer, message);
+        }
+    }
+
+    private void dispatchMessage(int peer, Envelope message) {
+        if (server.transfers().getDetours().forwardMessage(server.env().network(), peer, message)) {
             return;
         }
         switch (message.getBodyCase()) {
@@ -270,7 +269,11 @@ public final class ServerNode implements Endpoint {
 
     @Override
     public void onHistoryStatus(int peer, HistoryStatus status) {
-        history.recordPeerStatus(peer, status);
+        if (status.getVerified()) {
+            // As a client does, so that the router of an empty server gets answers from one history only.
+            history.joinHistory(status.getHistory());
+        }
+        verification.onHistoryStatus(peer, status);
     }
 
     @Override
@@ -376,7 +379,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onQuery(int peer, ShardQuery query) {
-        ShardReplica shard = findServingShard(query.getShard());
+        ShardReplica shard = query.hasSalvageRows() ? shards.find(query.getShard()) : findServingShard(query.getShard());
         if (query.getBackup().hasLoad() || query.getBackup().hasProbe()) {
             QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
         } else if (shard != null) {
@@ -394,15 +397,13 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onRelay(int peer, Relay relay) {
-        // A suspended server would drop the directives and reports of a route through it, so it must be on none.
-        boolean isForwarder = relay.getDestination() != server.env().nodeId();
-        if ((isForwarder && peerFilter.isSuspended()) || !coordinatorLinks.onRelay(peer, relay)) {
+        if (!coordinatorLinks.onRelay(peer, relay)) {
             return;
         }
         if (relay.getMessage().hasCoordinatorHeartbeat()) {
             onCoordinatorHeartbeat(relay.getMessage().getCoordinatorHeartbeat());
         } else {
-            onMessage(relay.getSource(), relay.getMessage());
+            dispatchMessage(relay.getSource(), relay.getMessage());
         }
     }
 
@@ -421,10 +422,6 @@ public final class ServerNode implements Endpoint {
         }
         if (heartbeat.hasServerBytesPerSecond()) {
             transferControl.applySettings(heartbeat);
-        }
-        if (heartbeat.hasSuspend() && heartbeat.getSuspend() != peerFilter.isSuspended()) {
-            setSuspended(heartbeat.getSuspend());
-            saveSuspension();
         }
         if (!Topologies.canReplace(heartbeat, getTopology())) {
             return;
@@ -448,31 +445,9 @@ public final class ServerNode implements Endpoint {
         });
     }
 
-    private void setSuspended(boolean suspended) {
-        if (suspended) {
-            LOG.error(
-                    "node {} joined after the volume snapshots from which the cluster was restored, so it serves no replica;"
-                            + " stop it, empty its data directory, and use 'node add' to add it again",
-                    server.env().nodeId());
-        } else if (peerFilter.isSuspended()) {
-            LOG.info("node {} serves its replicas again", server.env().nodeId());
-        }
-        peerFilter.setSuspended(suspended);
-    }
-
-    /** A later {@code node add} can assign this node's id again, after which only the disk shows that it is no member. */
-    private void saveSuspension() {
-        if (peerFilter.isSuspended()) {
-            raftHost.getNodeStore().put(SUSPENDED_KEY, new byte[] {1});
-        } else {
-            raftHost.getNodeStore().delete(SUSPENDED_KEY);
-        }
-        raftHost.requestFlush();
-    }
-
     /** Tells the topology to a client that reaches none of the coordinators that it knows. */
     private void onAdminRequest(int peer, AdminRequest request) {
-        if (request.hasTopology() && !peerFilter.isSuspended()) {
+        if (request.hasTopology()) {
             AdminReply.Builder reply = AdminReply.newBuilder()
                     .setRequestId(request.getRequestId())
                     .setHistoryId(history.getId())
@@ -482,7 +457,7 @@ public final class ServerNode implements Endpoint {
     }
 
     private void publishTopology() {
-        peerFilter.setTopology(getTopology());
+        verification.setTopology(getTopology());
         server.env().network().setNodes(getTopology().getNodesList());
         topologyListener.accept(getTopology());
         raftHost.setPausedRebuilds(
@@ -494,19 +469,19 @@ public final class ServerNode implements Endpoint {
         return shard != null && shard.getView().leader();
     }
 
+    /** An unverified server refuses as one without a replica does, so that the client tries the others. */
     private @Nullable ShardReplica findServingShard(int shardId) {
-        return peerFilter.isSuspended() ? null : shards.find(shardId);
+        return history.isVerified() ? shards.find(shardId) : null;
     }
 
-    /** A server that missed an addition may have no other source of it than the new node, whose quorum may need this one. */
-    private boolean acceptsUnknownNode(int node) {
-        return raftHost.isKnownMember(node) || server.getNowMs() - leaderTimeMs >= UNKNOWN_NODE_DELAY_MS;
+    /** The coordinators count the shards of an unverified leader as unavailable, so they learn of a change at once. */
+    private void onHistoryChange() {
+        if (raftHost.getLeaderCount() > 0) {
+            server.env().scheduler().defer(this::sendHeartbeats);
+        }
     }
 
     private void runTick() {
-        if (!coordinatorLinks.isCutOff() || !raftHost.hasLeaderlessGroup()) {
-            leaderTimeMs = server.getNowMs();
-        }
         leaderWatches.onTick(server.getNowMs(), this::leadsShard);
         long nowMs = server.getNowMs();
         shards.getAll().forEach(shard -> shard.onTick(nowMs));
@@ -555,8 +530,7 @@ public final class ServerNode implements Endpoint {
                 .setTopologyLeadershipId(getTopology().getLeadershipId())
                 .setHistoryNumber(getTopology().getHistoryNumber())
                 .setPlacementDecision(getTopology().getPlacementDecision())
-                .setSuspended(peerFilter.isSuspended())
-                .setJoinId(getTopology().getJoinIdsOrDefault(server.env().nodeId(), 0))
+                .setUnverified(!history.isVerified())
                 .addAllSavedCoordinators(savedCoordinators)
                 .setLegacyPlacement(server.directory().getLegacyPlacement())
                 .setVersion(server.env().version().getReport())

@@ -206,22 +206,24 @@ public final class FakeNetwork {
             }
         } else if (port.getProcess().isPaused()) {
             port.getProcess().scheduleUs(0, () -> deliverMessage(sender, status, receiver, bytes));
-        } else if (sender == receiver || port.acceptPeerStatus(sender, status)) {
+        } else if (sender == receiver || completeHandshake(sender, status, receiver, port)) {
             port.receiveMessage(sender, Protos.parse(Envelope.parser(), bytes));
         } else {
-            refuseConnection(sender, receiver);
+            sendDisconnectHint(receiver, sender);
         }
     }
 
-    /** The sender learns the receiver's history from the reply to its handshake, unless that direction is blocked. */
-    private void refuseConnection(int sender, int receiver) {
-        FakePort port = ports.get(sender);
+    /** Returns whether messages may follow. The sender learns the receiver's status from the reply, unless that direction is blocked. */
+    private boolean completeHandshake(int sender, HistoryStatus status, int receiver, FakePort receiverPort) {
+        boolean isAccepted = receiverPort.acceptPeerStatus(sender, status);
+        FakePort senderPort = ports.get(sender);
         FakeLink link = getLink(receiver, sender);
-        HistoryStatus status = getHistoryStatus(receiver);
-        if (port != null && link.blockCount == 0) {
-            port.getProcess().scheduleUs(getProfile(link).minDelayUs(), () -> port.acceptPeerStatus(receiver, status));
+        if (senderPort != null
+                && link.blockCount == 0
+                && !(isAccepted && senderPort.hasPeerStatus(receiver, receiverPort.getHistoryStatus()))) {
+            senderPort.getProcess().scheduleUs(getProfile(link).minDelayUs(), () -> senderPort.acceptPeerStatus(receiver, receiverPort.getHistoryStatus()));
         }
-        sendDisconnectHint(receiver, sender);
+        return isAccepted;
     }
 
     /** Returns whether a machine runs at {@code address} without a process that listens. */

@@ -88,6 +88,10 @@ public final class FakePort implements Network {
         return historyStatus;
     }
 
+    boolean hasPeerStatus(int peer, HistoryStatus status) {
+        return status.equals(peerStatuses.get(peer));
+    }
+
     /** Stands for a handshake or an announcement, and returns whether messages may follow. Each refusal is a new handshake. */
     boolean acceptPeerStatus(int peer, HistoryStatus status) {
         HistoryStatus previous = peerStatuses.put(peer, status);

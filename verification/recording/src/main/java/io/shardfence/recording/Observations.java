@@ -44,7 +44,7 @@ public final class Observations {
             case OK -> OperationResult.OK;
             case NO_MATCH -> OperationResult.NO_MATCH;
             case UNKNOWN -> OperationResult.UNKNOWN;
-            case UNAVAILABLE, OVERLOADED, INVALID -> OperationResult.FAILED;
+            case UNAVAILABLE, OVERLOADED, INVALID, HISTORY_CHANGED -> OperationResult.FAILED;
         };
     }
 

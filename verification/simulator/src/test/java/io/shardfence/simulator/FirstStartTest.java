@@ -1,4 +1,5 @@
 package io.shardfence.simulator;
+import io.shardfence.fakes.FakeNetwork;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,38 +26,41 @@ class FirstStartTest {
     private final SimulatedNode peer = cluster.getNode(5);
 
     @Test
-    void shardSurvivesAnEmptyDiskBeforeTheFounderFirstStarts() {
-        cluster.getAllNodes().stream().filter(node -> !node.equals(founder)).forEach(SimulatedNode::start);
-        simulation.getScheduler().runFor(10_000);
+    void shardSurvivesAnEmptyDiskBeforeTheFounderHasItsReplica() {
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
+                receiver != founder.getId() || !message.getCoordinatorHeartbeat().hasTopology();
+        cluster.getNetwork().addFilter(filter);
+        cluster.getAllNodes().forEach(SimulatedNode::start);
         simulation.requireOutcome(
                 Commands.createSettingsUpdate("timeout", Settings.newBuilder().setRepairTimeoutMs(20_000)),
                 OUTCOME_STATUS_OK);
-        simulation.waitUntil("the shard is active", this::isActive);
+        founder.getProcess().crash();
+        cluster.getNetwork().removeFilter(filter);
+        simulation.getScheduler().runFor(60_000);
+        assertThat(isActive()).isFalse();
 
         peer.replaceDisk(new FakeDisk(simulation.getScheduler()));
         founder.start();
         simulation.getScheduler().runFor(5_000);
         peer.start();
-        simulation.getScheduler().runFor(60_000);
 
-        int servingCount = simulation.readStatus().getServingShardCount();
-        KnownBugs.expectFailure("founder-1", () -> assertThat(servingCount).isOne());
+        simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == 1);
     }
 
     @Test
-    void shardSurvivesAFounderThatDiesBeforeItAnswersOnePeer() {
-        cluster.getNetwork()
-                .addFilter((sender, receiver, lane, message) -> sender != founder.getId()
-                        || receiver != peer.getId()
-                        || message.getRaft().getMessagesList().stream().noneMatch(raft -> raft.hasRecoveryReply()));
+    void shardSurvivesAFounderThatDiesAsSoonAsItIsActive() {
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> sender != founder.getId()
+                || receiver != peer.getId()
+                || message.getRaft().getMessagesList().stream().noneMatch(raft -> raft.hasRecoveryReply());
+        cluster.getNetwork().addFilter(filter);
         cluster.getAllNodes().forEach(SimulatedNode::start);
+        simulation.getScheduler().schedule(20_000, () -> cluster.getNetwork().removeFilter(filter));
         simulation.waitUntil("the shard is active", this::isActive);
 
         founder.retire();
         simulation.getScheduler().runFor(60_000);
 
-        int servingCount = simulation.readStatus().getServingShardCount();
-        KnownBugs.expectFailure("operator-10", () -> assertThat(servingCount).isOne());
+        assertThat(simulation.readStatus().getServingShardCount()).isOne();
     }
 
     private boolean isActive() {

@@ -1,4 +1,6 @@
 package io.shardfence.simulator;
+import java.util.Collections;
+import java.util.Random;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,7 +82,7 @@ class LaterNodeTest {
     }
 
     @Test
-    void suspensionSurvivesARestartAndTheReuseOfTheId() {
+    void laterServersStaySilentAfterARestartAndTheReuseOfAnId() {
         replaceNodes(servers);
         restoreSnapshots(snapshots.keySet());
         startNodes(cluster.getAllNodes());
@@ -97,7 +99,7 @@ class LaterNodeTest {
     }
 
     @Test
-    void laterServerThatFirstStartsAfterTheReuseOfItsIdIsSuspended() {
+    void laterServerThatFirstStartsAfterTheReuseOfItsIdIsRefused() {
         replaceNodes(servers);
         restoreSnapshots(snapshots.keySet());
         startNodes(snapshots.keySet());
@@ -123,7 +125,7 @@ class LaterNodeTest {
     }
 
     @Test
-    void suspensionEndsWhenTheRestoreIsUndone() {
+    void laterServersServeWhenTheRestoreIsUndone() {
         replaceNodes(servers);
         Map<SimulatedNode, FakeDisk> replacedDisks = new LinkedHashMap<>();
         snapshots.keySet().forEach(node -> replacedDisks.put(node, node.getDisk()));
@@ -270,7 +272,7 @@ class LaterNodeTest {
     }
 
     @Test
-    void laterCoordinatorThatFirstStartsWhileTheRestoredOnesHaveNoLeaderTakesOver() {
+    void laterCoordinatorThatFirstStartsWhileTheRestoredOnesHaveNoLeaderIsRefused() {
         restoreAfterCoordinatorReplacement();
         simulation.requireOutcome(Commands.createStop("after-restore", "nightly"), OUTCOME_STATUS_OK);
 
@@ -278,8 +280,7 @@ class LaterNodeTest {
         startNodes(List.of(coordinators.get(1), laterNodes.get(0)));
         simulation.getScheduler().runFor(10_000);
 
-        KnownBugs.expectFailure(
-                "manual-2", () -> assertThat(coordinators.get(2)).matches(LaterNodeTest::hasHoldAfterRestore));
+        assertThat(coordinators.get(2)).matches(LaterNodeTest::hasHoldAfterRestore);
     }
 
     @Test
@@ -296,28 +297,91 @@ class LaterNodeTest {
     }
 
     @Test
-    void laterServersThatHearNoCoordinatorServeTheDiscardedHistory() {
+    void laterServersThatHearNoCoordinatorServeNothing() {
         replaceNodes(servers);
         restoreSnapshots(snapshots.keySet());
 
         startNodes(laterNodes);
 
-        boolean servesDiscardedRows = laterNodes.stream().anyMatch(this::servesReads);
-        KnownBugs.expectFailure(
-                "manual-1", () -> assertThat(servesDiscardedRows).isFalse());
+        
+        assertThat(laterNodes).noneMatch(this::servesReads);
     }
 
     @Test
-    void laterCoordinatorsThatStartFirstContinueTheDiscardedHistory() {
+    void laterCoordinatorsThatStartFirstElectNoLeader() {
         replaceNodes(coordinators.subList(0, 2));
         restoreSnapshots(snapshots.keySet());
 
         startNodes(List.of(laterNodes.get(0), laterNodes.get(1), coordinators.get(2)));
 
-        KnownBugs.expectFailure(
-                "manual-2",
-                () -> assertThat(laterNodes)
-                        .noneMatch(node -> node.getCoordinator().isLeader()));
+        assertThat(laterNodes).noneMatch(node -> node.getCoordinator().isLeader());
+    }
+
+    /** The later nodes are at most a quorum of each group, and start and restart at random among the restored ones. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void noOrderOfStartsServesTheDiscardedHistory(long seed) {
+        Random random = new Random(seed);
+        replaceNodes(coordinators.subList(0, random.nextInt(4)));
+        replaceNodes(servers.subList(0, random.nextInt(3)));
+        restoreSnapshots(snapshots.keySet());
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getAllNodes());
+        Collections.shuffle(nodes, random);
+
+        for (SimulatedNode node : nodes) {
+            node.start();
+            simulation.getScheduler().runFor(random.nextInt(8_000));
+            SimulatedNode restarted = nodes.get(random.nextInt(nodes.size()));
+            if (restarted.isRunning()) {
+                restarted.getProcess().crash();
+                restarted.start();
+            }
+            assertThat(laterNodes).noneMatch(later -> later.isRunning() && later.getHistory().isVerified());
+        }
+
+        assertThat(readValue()).isEqualTo("snapshot");
+        assertThat(isRolledBack()).isFalse();
+        assertThat(laterNodes).noneMatch(later -> later.isRunning() && later.getHistory().isVerified());
+    }
+
+    /** Nothing is verified after the power failure, so only a member's topology can show that the addition is real. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coldStartEndsAlthoughANodeMissedAnAddition(boolean isCoordinator) {
+        SimulatedNode outdated = (isCoordinator ? coordinators : servers).get(2);
+        FakeDisk outdatedDisk = outdated.getDisk().copy();
+        replaceNodes(isCoordinator ? coordinators.subList(0, 2) : coordinators);
+        cluster.getAllNodes().forEach(node -> node.getProcess().powerOff());
+        outdated.replaceDisk(outdatedDisk);
+
+        startNodes(cluster.getMembers());
+
+        assertThat(readValue()).isEqualTo("discarded");
+        assertThat(cluster.getMembers()).allMatch(node -> node.getHistory().isVerified());
+    }
+
+    @Test
+    void serversServeNothingAfterAColdStartUntilTheCoordinatorsRun() {
+        cluster.getAllNodes().forEach(node -> node.getProcess().powerOff());
+
+        startNodes(servers);
+        assertThat(cluster.findShardLeader(0)).isPresent();
+        assertThat(servers).noneMatch(this::servesReads);
+
+        startNodes(coordinators);
+        assertThat(servers).anyMatch(this::servesReads);
+    }
+
+    @Test
+    void serversThatRestartInTurnServeWithoutCoordinators() {
+        coordinators.forEach(node -> node.getProcess().crash());
+
+        for (SimulatedNode server : servers) {
+            server.getProcess().crash();
+            startNodes(List.of(server));
+        }
+
+        assertThat(servers).anyMatch(this::servesReads);
     }
 
     private void replaceNodes(List<SimulatedNode> nodes) {

@@ -49,30 +49,9 @@ class LostCoordinatorsTest {
         simulation.getScheduler().runFor(20_000);
 
         assertThat(simulation.getCluster().findShardLeader(0)).isPresent();
-        assertThat(server.getRaftHost().hasGroup(0)).isTrue();
         KnownBugs.expectFailure(
                 "bootstrap-2",
-                () -> assertThat(server.getRaftHost().getWaitingReplicas()).isEmpty());
-    }
-
-    @Test
-    void coordinatorHearsAnOldServerAfterEmptyOnesHaveFormedTheirShards() {
-        Simulation simulation = startSimulation(3, 1);
-        SimulatedCluster cluster = simulation.getCluster();
-        SimulatedNode oldServer = cluster.getNode(2);
-        oldServer.getProcess().crash();
-        cluster.allowRollback();
-        SimulatedNode coordinator = cluster.getNode(1);
-        List<SimulatedNode> emptiedNodes = List.of(coordinator, cluster.getNode(3), cluster.getNode(4));
-        emptiedNodes.forEach(node -> emptyDisk(simulation, node));
-        emptiedNodes.forEach(SimulatedNode::startWithBootstrap);
-        simulation.waitUntil("a shard has formed", () -> Topologies.hasFormedShard(coordinator.getTopology()));
-
-        oldServer.start();
-        simulation.getScheduler().runFor(20_000);
-
-        String idleReason = simulation.readStatus().getIdleReason();
-        KnownBugs.expectFailure("bootstrap-3", () -> assertThat(idleReason).isEqualTo(ClusterState.ROLLBACK_REASON));
+                () -> assertThat(server.isRecovered(simulation.getCluster().getNode(2).getTopology())).isTrue());
     }
 
     private static Simulation startSimulation(int shardCount, int replicaCount) {
@@ -83,7 +62,7 @@ class LostCoordinatorsTest {
         return simulation;
     }
 
-    /** Returns the coordinator, which leads again. */
+    /** Returns the coordinator. */
     private static SimulatedNode bootstrapAgain(Simulation simulation) {
         SimulatedCluster cluster = simulation.getCluster();
         simulation.getScheduler().runFor(20_000);
@@ -91,7 +70,7 @@ class LostCoordinatorsTest {
         emptyDisk(simulation, cluster.getNode(1));
         cluster.getNode(1).startWithBootstrap();
         simulation.getScheduler().runFor(20_000);
-        return cluster.findCoordinatorLeader().orElseThrow();
+        return cluster.getNode(1);
     }
 
     private static void emptyDisk(Simulation simulation, SimulatedNode node) {

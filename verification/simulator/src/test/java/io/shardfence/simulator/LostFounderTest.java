@@ -61,7 +61,7 @@ class LostFounderTest {
         }
 
         simulation.waitUntil("the founder has left", () -> !cluster.getMembers().contains(founder));
-        assertThat(simulation.readStatus().getServingShardCount()).isEqualTo(5);
+        simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == SHARD + 1);
     }
 
     @Test
@@ -73,9 +73,11 @@ class LostFounderTest {
         simulation.waitUntil(
                 "the founder is replaced",
                 () -> !cluster.getTopology().getShards(SHARD).getReplicasList().contains(founder.getId()));
+        assertThat(isForming()).isTrue();
+        simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == SHARD + 1);
     }
 
-    /** A founder with a wiped disk may have committed entries, so it and the peer are two wrong disks. */
+    /** The founder is no member of the active shard, so the peer is its only wrong disk. */
     @ParameterizedTest
     @CsvSource({"false, 0", "false, 5000", "true, 5000"})
     void shardSurvivesAnEmptyDiskBeforeTheFounderReturns(boolean wipesFounder, long peerDelayMs) {
@@ -98,19 +100,15 @@ class LostFounderTest {
         peer.start();
         simulation.getScheduler().runFor(60_000);
 
-        assertThat(peer.getRaftHost().getWaitingReplicas().stream().anyMatch(waiting -> waiting.getGroup() == SHARD))
-                .isEqualTo(wipesFounder);
-        if (wipesFounder) {
-            listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
-        }
+        assertThat(peer.getRaftHost().getWaitingReplicas()).noneMatch(waiting -> waiting.getGroup() == SHARD);
         simulation.waitUntil("the shard serves", () -> simulation.readStatus().getServingShardCount() == SHARD + 1);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void founderThatNeverStartedIsRevoked(boolean losesDisk) {
+    void founderThatReturnsBeforeItsReplacementCompletesTheShard(boolean losesDisk) {
         listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
-        simulation.waitUntil("the shard is active", () -> !isForming());
+        simulation.waitUntil("the shard has a leader", () -> cluster.findShardLeader(SHARD).isPresent());
         simulation.getScheduler().runFor(5_000);
         SimulatedNode peer =
                 cluster.getNode(cluster.getTopology().getShards(SHARD).getReplicas(1));
@@ -120,9 +118,10 @@ class LostFounderTest {
         simulation.getScheduler().runFor(20_000);
 
         assertThat(peer.isRecovered(cluster.getTopology())).isTrue();
-        assertThat(simulation.readStatus().getServingShardCount()).isEqualTo(SHARD + 1);
+        assertThat(isForming()).isTrue();
         founder.reinstate();
         simulation.waitWhile(simulation::findUnrecoveredPart);
+        assertThat(cluster.getTopology().getShards(SHARD).getReplicasList()).contains(founder.getId());
     }
 
     @Test

@@ -1,4 +1,5 @@
 package io.shardfence.simulator;
+import io.shardfence.fakes.FakeNetwork;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -178,11 +179,14 @@ class LostTopologyTest {
 
     @Test
     void coordinatorOfACreationWithoutShardsIsRefused() {
-        servers.forEach(node -> node.getProcess().crash());
-        createAgain(coordinators);
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> !message.hasShardReport();
+        cluster.getNetwork().addFilter(filter);
+        createAgain(cluster.getAllNodes());
         simulation.getScheduler().runFor(20_000);
         SimulatedNode outdated = coordinators.get(4);
         Map<SimulatedNode, FakeDisk> oldDisk = copyDisks(List.of(outdated));
+        assertThat(Topologies.hasFormedShard(outdated.getTopology())).isFalse();
+        cluster.getNetwork().removeFilter(filter);
         createAgain(cluster.getAllNodes());
         simulation.getScheduler().runFor(10_000);
 

@@ -95,12 +95,13 @@ class RestoredSoleCoordinatorTest {
     }
 
     @Test
-    void laterCoordinatorsThatFirstStartDuringItsRestartTakeOver() {
+    void laterCoordinatorsThatFirstStartDuringItsRestartAreRefused() {
         founder.getProcess().crash();
 
         startNodes(cluster.getAllNodes());
 
-        KnownBugs.expectFailure("manual-2", () -> assertThat(founder).matches(LaterNodeTest::hasHoldAfterRestore));
+        assertThat(founder.getCoordinator().isLeader()).isTrue();
+        assertThat(founder).matches(LaterNodeTest::hasHoldAfterRestore);
     }
 
     private void submitAddition(NodeInfo info) {

@@ -1,4 +1,6 @@
 package io.shardfence.coordinator.leader;
+import io.shardfence.protocol.Groups;
+import java.util.List;
 
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
@@ -311,10 +313,6 @@ public final class Leader implements StateListener {
         }
     }
 
-    public void onDiscardedServerHeartbeat(int node, ServerHeartbeat heartbeat) {
-        rollbackDetector.onDiscardedServerHeartbeat(node, heartbeat);
-    }
-
     /** A group that is too small refuses every token, because with its old disk it would grant a used one again. */
     public void redeemToken(int node, TokenRedemption request) {
         if (!CoordinatorTokens.canGrantTokens(context.replica().getVoters().size())) {
@@ -332,6 +330,18 @@ public final class Leader implements StateListener {
                 .setTokenRedemption(request.toBuilder().setGranted(granted))
                 .build();
         context.env().network().send(node, Lane.CONTROL, reply);
+    }
+
+    /**
+     * Returns whether this leadership is evidence that the node's history is in use. After a rollback no shard accepts a directive,
+     * but the rows must stay readable, so the reports of most witness shards suffice.
+     */
+    public boolean isHistoryInUse() {
+        if (!context.state().isRolledBack()) {
+            return context.isLeadershipWitnessed();
+        }
+        List<Integer> shards = context.getWitnesses().getShards();
+        return shards.stream().filter(shard -> context.reports().getLeaderNode(shard) != 0).count() >= Groups.getQuorumSize(shards.size());
     }
 
     public void onDisconnect(int node) {

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * --trust-disks}. If they held a {@link Decision} on which a shard or server has acted, going on would reuse copy ids and end
  * the freezes of committed moves, so it logs the rollback. Otherwise it only passes the lost terms and topology versions.
  *
- * <p>Only members are evidence. A server that joined after the snapshots of a restore of volumes is suspended instead,
+ * <p>Only members are evidence. A server that joined after the snapshots of a restore of volumes is ignored,
  * and such a coordinator is discarded.
  *
  * <p>A deposed leader also sees later decisions and terms, but can neither commit a proposal nor confirm a read after that.
@@ -38,7 +38,6 @@ final class RollbackDetector {
 
     private final LeaderContext context;
     private final Proposer proposer;
-    private final Set<Integer> unknownServers = new TreeSet<>();
     private boolean isMarking;
     private boolean isDiscarding;
     private boolean isPassingTerm;
@@ -65,7 +64,6 @@ final class RollbackDetector {
             return;
         }
         if (context.state().isUnknownNode(node)) {
-            suspendIfDiscarded(node, heartbeat);
             return;
         }
         Topology topology = context.state().getTopology();
@@ -82,15 +80,6 @@ final class RollbackDetector {
                         && heartbeat.getTopologyVersion() == topology.getVersion()
                         && heartbeat.getTopologyLeadershipId() != topology.getLeadershipId())) {
             passTopologyVersion(heartbeat.getTopologyVersion());
-        }
-    }
-
-    /** A suspension ends if the coordinators have lost entries after all, or the disks from before the restore are back. */
-    void onDiscardedServerHeartbeat(int node, ServerHeartbeat heartbeat) {
-        if (!heartbeat.getSuspended()) {
-            suspendIfDiscarded(node, heartbeat);
-        } else if (context.state().isRolledBack() || !context.state().lacksPlacement(heartbeat)) {
-            sendSuspension(node, false);
         }
     }
 
@@ -112,49 +101,6 @@ final class RollbackDetector {
                                             + " joined after the snapshots of a restore of volumes, or the coordinators have lost entries",
                                     coordinator.getNode()));
                 });
-    }
-
-    private void suspendIfDiscarded(int node, ServerHeartbeat heartbeat) {
-        if (!context.state().lacksPlacement(heartbeat)) {
-            return;
-        }
-        if (unknownServers.add(node)) {
-            LOG.warn(
-                    "ignoring server={}, whose addition is not in the log: it joined after the snapshots of a restore of"
-                            + " volumes, or the coordinators have lost entries",
-                    node);
-        }
-        context.replica()
-                .confirmRead(confirmed -> context.env().scheduler().schedule(0, () -> {
-                    if (confirmed && !isMarking && isNoMember(node, heartbeat) && hasRestoredMajority()) {
-                        sendSuspension(node, true);
-                    }
-                }));
-    }
-
-    private boolean isNoMember(int node, ServerHeartbeat heartbeat) {
-        return context.state().isUnknownNode(node) || context.state().isFormerHolderOfId(node, heartbeat);
-    }
-
-    /** Without such servers, those that are unknown may hold the only rows. A member whose former holder runs does not count. */
-    private boolean hasRestoredMajority() {
-        List<ServerHeartbeat> heartbeats = context.state().getTopology().getNodesList().stream()
-                .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER)
-                .filter(node -> context.liveness().isAlive(node.getId()) || !unknownServers.contains(node.getId()))
-                .map(node -> context.liveness().getRecentHeartbeat(node.getId()))
-                .toList();
-        long restoredCount = heartbeats.stream()
-                .filter(heartbeat ->
-                        heartbeat.getTopologyVersion() > 0 && !context.state().lacksPlacement(heartbeat))
-                .count();
-        return restoredCount >= Groups.getQuorumSize(heartbeats.size());
-    }
-
-    private void sendSuspension(int node, boolean suspend) {
-        Envelope message = Envelope.newBuilder()
-                .setCoordinatorHeartbeat(CoordinatorHeartbeat.newBuilder().setSuspend(suspend))
-                .build();
-        context.env().network().send(node, Lane.CONTROL, message);
     }
 
     private void markRollback(MarkRollback.Builder mark) {

@@ -135,7 +135,7 @@ public final class ServerLinks implements Network {
         }
     }
 
-    /** The leader must reach the servers that only a follower hears, to tell them that they were removed or are suspended. */
+    /** The leader must reach the servers that only a follower hears, to tell them that they were removed. */
     public void onCoordinatorHeartbeat(ServerHeartbeat heartbeat) {
         heartbeat.getUnlistedServersList().forEach(discoveries::requestDiscovery);
     }

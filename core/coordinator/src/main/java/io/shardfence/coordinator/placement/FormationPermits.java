@@ -12,7 +12,7 @@ import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.WaitingReplica;
 
 /**
- * Lets the founders of a shard go on without a lost one. A forming shard has had no directive, so even an old disk has
+ * Lets the founders of a shard go on without a lost one, so that they can replace it. A forming shard has had no directive, so even an old disk has
  * acknowledged no data. See journal/bugs/operator-10.md.
  */
 public final class FormationPermits {

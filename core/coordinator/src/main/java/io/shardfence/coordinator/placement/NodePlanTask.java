@@ -85,8 +85,7 @@ public final class NodePlanTask implements QueryTask {
     private static NodePlanReply.Builder computePlan(PlacementSnapshot snapshot, long[] rowBytesByShard) {
         ReplicaPlanner planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
         Topology.Builder after = snapshot.topology().toBuilder();
-        snapshot.topology().getShardsList().stream()
-                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING)
+        snapshot.topology().getShardsList()
                 .forEach(shard -> after.setShards(
                         shard.getId(), planner.replaceReplica(shard, 0).orElse(shard)));
         planner.draftMoves(

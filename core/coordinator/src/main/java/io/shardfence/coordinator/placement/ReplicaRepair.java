@@ -329,10 +329,9 @@ public final class ReplicaRepair {
 
     private ReplicaPlan.Inputs collectInputs() {
         Topology topology = context.state().getTopology();
-        // The founders of a forming shard must agree on its members, and a shard without a leader cannot change them.
+        // A shard without a leader cannot change its members.
         List<Integer> ledShards = topology.getShardsList().stream()
-                .filter(shard -> shard.getStatus() != ShardStatus.SHARD_STATUS_FORMING
-                        && context.reports().getLeaderNode(shard.getId()) != 0)
+                .filter(shard -> context.reports().getLeaderNode(shard.getId()) != 0)
                 .map(ShardInfo::getId)
                 .toList();
         ServerStates servers = ServerStates.classifyServers(context, topology);

@@ -84,20 +84,11 @@ public final class TopologyDriver {
 
     private Optional<ShardInfo> completeChange(ShardInfo shard) {
         int id = shard.getId();
-        if (shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING) {
-            // A shard that has acted on unknown decisions is of an earlier creation. Its next report logs the rollback.
-            return context.reports().getLeaderNode(id) == 0
-                            || !context.state()
-                                    .decisions
-                                    .contains(context.reports().getReport(id).getDecision())
-                    ? Optional.empty()
-                    : Optional.of(shard.toBuilder()
-                            .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
-                            .addAllFounders(
-                                    shard.getReplicasList().stream().allMatch(context.liveness()::isWorking)
-                                            ? List.of()
-                                            : shard.getReplicasList())
-                            .build());
+        if (shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING && hasFormed(shard)) {
+            return Optional.of(shard.toBuilder()
+                    .setStatus(ShardStatus.SHARD_STATUS_ACTIVE)
+                    .clearReplacedFounder()
+                    .build());
         }
         if (Topologies.isChangingReplicas(shard)
                 && context.reports().getConvergedVersion(id)
@@ -107,12 +98,25 @@ public final class TopologyDriver {
                     .clearRebalancing()
                     .clearChangePaused()
                     .clearCancelsChange()
-                    .clearFounders()
                     .clearReplicas()
                     .addAllReplicas(shard.getTargetReplicasList())
                     .build());
         }
         return Optional.empty();
+    }
+
+    /**
+     * A replica that has not recovered looks like an old or empty disk, so the next fault would be the shard's second. A lost founder
+     * is therefore replaced first. A shard that has acted on decisions which the log lacks logs a rollback with its next report.
+     */
+    private boolean hasFormed(ShardInfo shard) {
+        int id = shard.getId();
+        return !Topologies.isChangingReplicas(shard)
+                && context.reports().getLeaderNode(id) != 0
+                && context.state().decisions.contains(context.reports().getReport(id).getDecision())
+                && shard.getReplicasList().stream()
+                        .map(node -> context.liveness().getMemberHealth(id, node))
+                        .allMatch(member -> member.getVoter() && member.getRecovered());
     }
 
     private boolean hasLeft(Topology topology, NodeInfo node, ServerStates servers) {

@@ -266,7 +266,7 @@ public record StatusQueries(
                 shard.getReplicasCount() - silentFounders.size() >= Groups.getQuorumSize(shard.getReplicasCount());
         return Optional.of("shard " + shard.getId() + " cannot form without " + String.join(" and ", silentFounders)
                 + (hasQuorum
-                        ? " until that server is started, is being removed, or has been silent for the repair timeout"
+                        ? " until that server is started, or another replaces it because it is being removed or has been silent for the repair timeout"
                         : ", which must be started"));
     }
 

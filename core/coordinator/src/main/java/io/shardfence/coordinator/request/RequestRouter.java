@@ -1,4 +1,5 @@
 package io.shardfence.coordinator.request;
+import java.util.Optional;
 
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.QueryTask;
@@ -51,6 +52,7 @@ public final class RequestRouter {
 
     private final Environment env;
     private final NodeHistory history;
+    private final Supplier<Optional<String>> bootstrapWait;
     private final NodeLiveness liveness;
     private final Supplier<LocalReplica> local;
     private final Supplier<Topology> topology;
@@ -148,7 +150,8 @@ public final class RequestRouter {
             NodeLiveness liveness,
             Supplier<LocalReplica> local,
             Supplier<Topology> topology,
-            NodeHistory history) {
+            NodeHistory history, Supplier<Optional<String>> bootstrapWait) {
+this.bootstrapWait = bootstrapWait;
         this.history = history;
         this.env = env;
         this.liveness = liveness;
@@ -309,6 +312,10 @@ public final class RequestRouter {
 
     /** Without a leader there is no status, so this is where an operator learns that the coordinator group waits. */
     private String explainTimeout() {
+        Optional<String> wait = bootstrapWait.get();
+        if (wait.isPresent()) {
+            return wait.get();
+        }
         String reason = local.get().getReplica().getLeader() == 0
                 ? "the coordinator group has no leader"
                 : "the coordinator leader did not finish the request in time";

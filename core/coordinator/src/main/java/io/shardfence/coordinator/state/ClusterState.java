@@ -324,18 +324,6 @@ public final class ClusterState implements CoordinatorView {
         return !rolledBack && !membership.wasAssigned(node);
     }
 
-    /** Returns whether the sender of {@code heartbeat} got the id {@code node} in a discarded history, and this one has assigned it again. */
-    public boolean isFormerHolderOfId(int node, ServerHeartbeat heartbeat) {
-        return !rolledBack
-                && heartbeat.getJoinId() != getTopology().getJoinIdsOrDefault(node, heartbeat.getJoinId())
-                && lacksPlacement(heartbeat);
-    }
-
-    public boolean lacksPlacement(ServerHeartbeat heartbeat) {
-        return lacksPlacementDecision(heartbeat.getPlacementDecision())
-                || membership.isLostPlacement(heartbeat.getLegacyPlacement());
-    }
-
     public boolean lacksPlacementDecision(Decision decision) {
         return !decision.equals(getTopology().getPlacementDecision()) && !decisions.contains(decision);
     }

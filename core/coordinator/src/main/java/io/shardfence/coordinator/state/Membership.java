@@ -150,7 +150,8 @@ public final class Membership {
                     || (shard.getChangePaused() && !previous.getChangePaused())) {
                 placementVersions.set(shard.getId(), topology.getVersion() + 1);
             }
-            next.setShards(shard.getId(), shard);
+            boolean replacesFounder = shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING && Topologies.isChangingReplicas(shard);
+            next.setShards(shard.getId(), replacesFounder ? shard.toBuilder().setReplacedFounder(true).build() : shard);
         }
         publishTopology(next, update.getLostVersion());
         return true;

@@ -50,6 +50,7 @@ final class WarmUpCluster {
         ClusterClient client = new ClusterClient(port.createEnvironment(Tracer.NONE), spec.getTopology());
         port.addEndpoint(client);
         httpServer = new EmbeddedHttpServer(client);
+        scheduler.waitUntil(() -> coordinators.get(0).node().getHistory().isVerified(), TIMEOUT_MS);
     }
 
     /** Runs a stop across a crash of the leader, and an abort across a step-down. Throws if a request fails. */

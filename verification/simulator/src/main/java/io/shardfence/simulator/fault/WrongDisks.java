@@ -72,8 +72,10 @@ final class WrongDisks {
                 : installDisk(node, Draws.pickOne(random, copies).copy());
     }
 
+    /** An operator may leave {@code --bootstrap} in a coordinator's command line. */
     Runnable installEmptyDisk(SimulatedNode node) {
-        return installDisk(node, new FakeDisk(cluster.getScheduler()));
+        Runnable start = installDisk(node, new FakeDisk(cluster.getScheduler()));
+        return node.isCoordinator() && random.nextBoolean() ? node::startWithBootstrap : start;
     }
 
     /** The node stops when it detects the damage. The fault ends when an operator gives it an empty disk. */

@@ -29,6 +29,8 @@ let latest = null;
 let lastFailure = null;
 /** The cursor of the penultimate page of jobs. */
 let jobsCursor = '';
+/** A cursor is valid only in the history that issued it. */
+let cursorHistoryId = '';
 
 /** @param {Reply} reply an error reply @returns {string} */
 function describeErrorReply({ outcome, waiting_groups: waitingGroups }) {
@@ -54,8 +56,10 @@ async function fetchReply(resource, parameters = {}) {
   return reply;
 }
 
-/** @returns {Promise<Reply[]>} the last two pages of the list of jobs, which is oldest first */
-async function fetchRecentJobs() {
+/** @param {string} historyId @returns {Promise<Reply[]>} the last two pages of the list of jobs, which is oldest first */
+async function fetchRecentJobs(historyId) {
+  if (historyId !== cursorHistoryId) jobsCursor = '';
+  cursorHistoryId = historyId;
   /** @type {{cursor: string, jobs: Reply[]}[]} */
   let pages = [];
   let cursor = jobsCursor;
@@ -70,8 +74,10 @@ async function fetchRecentJobs() {
 
 /** @returns {Promise<Cluster>} */
 async function fetchCluster() {
+  const pendingStatus = fetchReply('status');
   const [status, { shards, nodes }, { moves }, { events }, jobs] = await Promise.all([
-    fetchReply('status'), fetchReply('shards'), fetchReply('moves', { limit: PAGE_LIMIT }), fetchReply('timeline'), fetchRecentJobs()]);
+    pendingStatus, fetchReply('shards'), fetchReply('moves', { limit: PAGE_LIMIT }), fetchReply('timeline'),
+    pendingStatus.then(({ history_id: historyId }) => fetchRecentJobs(historyId))]);
   return { status, shards, nodes, moves, events, jobs };
 }
 

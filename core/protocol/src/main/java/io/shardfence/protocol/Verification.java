@@ -1,0 +1,207 @@
+package io.shardfence.protocol;
+
+import io.shardfence.protocol.env.Environment;
+import io.shardfence.protocol.env.Lane;
+import io.shardfence.protocol.wire.Envelope;
+import io.shardfence.protocol.wire.HistoryStatus;
+import io.shardfence.protocol.wire.NodeIdentity;
+import io.shardfence.protocol.wire.NodeInfo;
+import io.shardfence.protocol.wire.NodeRole;
+import io.shardfence.protocol.wire.Topology;
+import io.shardfence.protocol.wire.VerificationReply;
+import io.shardfence.protocol.wire.VerificationRequest;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Gets a node verified by a peer after each start, verifies peers in turn, and decides whose messages the node takes. A node
+ * that joined after the snapshots of a restore of volumes is in no restored topology, so it is neither verified nor admitted.
+ * It runs on the logic thread. See docs/histories.md and verification.pml.
+ */
+public final class Verification {
+    private static final long REQUEST_INTERVAL_MS = 250;
+
+    /** Each round asks the coordinators, this many verified peers and this many servers that have connected. Successive rounds ask all. */
+    private static final int PEERS_PER_ROUND = 2;
+
+    /** Of one request. The next ones name the others, as long as those keep sending. */
+    private static final int MAX_UNKNOWN_PEER_COUNT = 64;
+
+    private final Environment env;
+    private final NodeHistory history;
+    private final IntPredicate isLoggedMember;
+    /** Of the peers of this history. A process of another one may use the same node id. */
+    private final Int2ObjectLinkedOpenHashMap<HistoryStatus> peerStatuses = new Int2ObjectLinkedOpenHashMap<>();
+
+    private final Set<NodeIdentity> unknownPeers = new LinkedHashSet<>();
+    private final Set<NodeIdentity> introducedPeers = new LinkedHashSet<>();
+    private Topology topology = Topology.getDefaultInstance();
+    private int maxNodeId;
+    private long historyId;
+    private long requestId;
+    private int roundCount;
+    private boolean started;
+
+    /** {@code isLoggedMember} tells whether the log of a local replica names a node, which the topology may not do yet. */
+    public Verification(Environment env, NodeHistory history, IntPredicate isLoggedMember) {
+        this.env = env;
+        this.history = history;
+        this.isLoggedMember = isLoggedMember;
+        historyId = history.getId();
+        requestId = env.random().nextLong();
+        history.addListener(this::onHistoryChange);
+    }
+
+    /** Until this call the node asks no peer, so no peer verifies it. */
+    public void start() {
+        started = true;
+        env.scheduler().repeat(REQUEST_INTERVAL_MS, this::sendRequests);
+        sendRequests();
+    }
+
+    public void setTopology(Topology current) {
+        topology = current;
+        // The join ids also name the nodes that have left.
+        maxNodeId = IntStream.concat(
+                        current.getNodesList().stream().mapToInt(NodeInfo::getId),
+                        current.getJoinIdsMap().keySet().stream().mapToInt(Integer::intValue))
+                .max()
+                .orElse(0);
+        history.setJoinId(current.getJoinIdsOrDefault(env.nodeId(), 0));
+    }
+
+    /**
+     * Returns whether the node takes messages for its replicas, and topologies, from {@code peer}. A peer that the topology lacks
+     * is of a discarded history, or this node has missed its addition. Only in the second case can it be verified, or be named by a
+     * member.
+     */
+    private boolean admitsPeer(int peer) {
+        HistoryStatus status = peerStatuses.getOrDefault(peer, HistoryStatus.getDefaultInstance());
+        if (history.getId() == 0 || status.getVerified() || isInTopology(peer, status.getJoinId())) {
+            return true;
+        }
+        NodeIdentity identity = NodeIdentity.newBuilder().setNode(peer).setJoinId(status.getJoinId()).build();
+        if (introducedPeers.contains(identity) || (peer > maxNodeId && isLoggedMember.test(peer))) {
+            return true;
+        }
+        // A verified node needs no introduction: it verifies the member that knows the peer, and that member verifies the peer.
+        if (!history.isVerified() && unknownPeers.size() < MAX_UNKNOWN_PEER_COUNT) {
+            unknownPeers.add(identity);
+        }
+        return false;
+    }
+
+    /** Handles the messages of this class, and returns whether the node must handle {@code message}. For a relay, {@code peer} is the last hop. */
+    public boolean filterMessage(int peer, Envelope message) {
+        return switch (message.getBodyCase()) {
+            case VERIFICATION_REQUEST -> {
+                onRequest(peer, message.getVerificationRequest());
+                yield false;
+            }
+            case VERIFICATION_REPLY -> {
+                onReply(peer, message.getVerificationReply());
+                yield false;
+            }
+            // These are of clients and routers, which need no membership.
+            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY -> true;
+            default -> admitsPeer(peer);
+        };
+    }
+
+    /** Takes the calls of {@code Endpoint.onHistoryStatus}. */
+    public void onHistoryStatus(int peer, HistoryStatus status) {
+        history.recordPeerStatus(peer, status);
+        if (Histories.areCompatible(history.getId(), status.getHistory().getId())) {
+            peerStatuses.put(peer, status);
+            if (status.getVerified() && needsVerification()) {
+                env.network().send(peer, Lane.CONTROL, createRequest());
+            }
+        }
+    }
+
+    private void onRequest(int peer, VerificationRequest request) {
+        // The cluster file's topology, of version 0, can name nodes of a discarded history.
+        if (topology.getVersion() == 0 || request.getRequestId() == 0) {
+            return;
+        }
+        VerificationReply.Builder reply = VerificationReply.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setVerifies(history.isVerified() && isInTopology(peer, request.getJoinId()));
+        request.getUnknownPeersList().stream()
+                .filter(unknown -> isInTopology(unknown.getNode(), unknown.getJoinId()))
+                .forEach(reply::addIntroducedPeers);
+        if (reply.getVerifies() || reply.getIntroducedPeersCount() > 0) {
+            env.network().send(peer, Lane.CONTROL, Envelope.newBuilder().setVerificationReply(reply).build());
+        }
+    }
+
+    private void onReply(int peer, VerificationReply reply) {
+        if (reply.getRequestId() != requestId || !needsVerification()) {
+            return;
+        }
+        if (reply.getVerifies()) {
+            history.setVerified(true);
+        } else if (isInTopology(peer, peerStatuses.getOrDefault(peer, HistoryStatus.getDefaultInstance()).getJoinId())) {
+            introducedPeers.addAll(reply.getIntroducedPeersList());
+        }
+    }
+
+    /** Founders have no join id, nor do nodes that release 0.6.0 or an earlier one added, so 0 matches every id. */
+    private boolean isInTopology(int node, long joinId) {
+        long knownJoinId = topology.getJoinIdsOrDefault(node, 0);
+        return node <= maxNodeId && (joinId == 0 || knownJoinId == 0 || joinId == knownJoinId);
+    }
+
+    private boolean needsVerification() {
+        return started && history.getId() != 0 && !history.isVerified();
+    }
+
+    private void onHistoryChange() {
+        if (history.getId() == historyId) {
+            return;
+        }
+        historyId = history.getId();
+        requestId = env.random().nextLong();
+        introducedPeers.clear();
+        peerStatuses.values().removeIf(status -> !Histories.areCompatible(historyId, status.getHistory().getId()));
+        env.scheduler().defer(this::sendRequests);
+    }
+
+    private void sendRequests() {
+        if (!needsVerification()) {
+            return;
+        }
+        Set<Integer> peers = new LinkedHashSet<>(Topologies.listCoordinators(topology));
+        addNextPeers(peers, peerStatuses.keySet().intStream().filter(peer -> peerStatuses.get(peer).getVerified()).boxed().toList());
+        addNextPeers(
+                peers,
+                topology.getNodesList().stream()
+                        .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && peerStatuses.containsKey(node.getId()))
+                        .map(NodeInfo::getId)
+                        .toList());
+        roundCount++;
+        peers.remove(env.nodeId());
+        Envelope request = createRequest();
+        peers.forEach(peer -> env.network().send(peer, Lane.CONTROL, request));
+        unknownPeers.clear();
+    }
+
+    private void addNextPeers(Set<Integer> peers, List<Integer> candidates) {
+        for (int offset = 0; offset < Math.min(PEERS_PER_ROUND, candidates.size()); offset++) {
+            peers.add(candidates.get(Math.floorMod(roundCount * PEERS_PER_ROUND + offset, candidates.size())));
+        }
+    }
+
+    private Envelope createRequest() {
+        return Envelope.newBuilder()
+                .setVerificationRequest(VerificationRequest.newBuilder()
+                        .setRequestId(requestId)
+                        .setJoinId(history.getJoinId())
+                        .addAllUnknownPeers(unknownPeers))
+                .build();
+    }
+}
