@@ -1,34 +1,30 @@
 package io.shardfence.cli.data;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import com.google.protobuf.ByteString;
-import io.shardfence.protocol.wire.OperationKind;
-import io.shardfence.protocol.Histories;
-import io.shardfence.config.ClusterFile;
-import io.shardfence.client.DataResult.Status;
-import io.shardfence.client.DataResult;
-import io.shardfence.api.local.LocalCluster;
-import io.shardfence.api.data.ShardfenceException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.shardfence.api.data.ShardfenceClient;
+import io.shardfence.api.data.ShardfenceException;
+import io.shardfence.api.local.LocalCluster;
 import io.shardfence.api.local.LocalClusterOptions;
 import io.shardfence.cli.fixture.TestCluster;
-import io.shardfence.fakes.KnownBugs;
-import io.shardfence.protocol.Topologies;
+import io.shardfence.client.DataResult;
+import io.shardfence.client.DataResult.Status;
+import io.shardfence.config.ClusterFile;
+import io.shardfence.protocol.Histories;
+import io.shardfence.protocol.wire.OperationKind;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster of one coordinator and two single replicas is bootstrapped again. */
 @Timeout(600)
@@ -57,9 +53,11 @@ class SecondBootstrapTest {
         TestCluster.waitUntil(
                 "status names the remedy",
                 () -> cluster.runJson(75, "status", "--timeout=3s").toString().contains("recover --coordinators"));
-        try (ShardfenceClient client = ShardfenceClient.connect(ClusterFile.load(cluster.getLocalCluster().getClusterFilePath()), Duration.ofSeconds(2))) {
+        try (ShardfenceClient client = ShardfenceClient.connect(
+                ClusterFile.load(cluster.getLocalCluster().getClusterFilePath()), Duration.ofSeconds(2))) {
             for (CompletableFuture<DataResult> result : rows.keySet().stream()
-                    .map(key -> client.execute(OperationKind.OPERATION_KIND_GET, ByteString.copyFromUtf8(key), ByteString.EMPTY))
+                    .map(key -> client.execute(
+                            OperationKind.OPERATION_KIND_GET, ByteString.copyFromUtf8(key), ByteString.EMPTY))
                     .toList()) {
                 assertThat(result.join().status()).isEqualTo(Status.UNAVAILABLE);
             }
@@ -71,7 +69,8 @@ class SecondBootstrapTest {
         byte[] key = "key".getBytes(UTF_8);
         try (ShardfenceClient client = TestRows.connectClient(cluster)) {
             client.set(key, key).join();
-            assertThat(cluster.runJson(0, "status").get("history_id").asText()).isEqualTo(Histories.formatId(client.getHistoryId()));
+            assertThat(cluster.runJson(0, "status").get("history_id").asText())
+                    .isEqualTo(Histories.formatId(client.getHistoryId()));
 
             cluster.getLocalCluster().killNodes();
             PathUtils.deleteDirectory(cluster.getDirectory().resolve("data"));
@@ -90,6 +89,8 @@ class SecondBootstrapTest {
     private static void assertHistoryChanged(CompletableFuture<?> result) {
         assertThatThrownBy(result::join)
                 .cause()
-                .isInstanceOfSatisfying(ShardfenceException.class, e -> assertThat(e.getStatus()).isEqualTo(Status.HISTORY_CHANGED));
+                .isInstanceOfSatisfying(
+                        ShardfenceException.class,
+                        e -> assertThat(e.getStatus()).isEqualTo(Status.HISTORY_CHANGED));
     }
 }

@@ -79,12 +79,14 @@ public final class ShardfenceClient implements AutoCloseable {
         this.file = file;
         this.timeoutMs = timeoutMs;
         this.restoreToken = restoreToken;
-        runtime = EventLoopRuntime.createClient(file, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
+        runtime = EventLoopRuntime.createClient(
+                file, cause -> tracker.failRequests(Status.UNAVAILABLE, "the client failed: " + cause));
         client = runtime.callOnEventLoop(
                 () -> new ClusterClient(runtime.getEnvironment(), file.toSpec().getTopology(), restoreToken));
         writes = new OrderedWrites(runtime.getEnvironment().scheduler(), client::executeUnlessCancelled);
         runtime.execute(() -> client.setUnchangedRefreshListener(this::reloadContactNodes));
-        runtime.execute(() -> client.setHistoryChangeListener(reason -> tracker.failRequests(Status.HISTORY_CHANGED, reason)));
+        runtime.execute(
+                () -> client.setHistoryChangeListener(reason -> tracker.failRequests(Status.HISTORY_CHANGED, reason)));
         runtime.addEndpoint(client);
     }
 
@@ -216,7 +218,8 @@ public final class ShardfenceClient implements AutoCloseable {
             return CompletableFuture.completedFuture(
                     DataResult.createFailure(Status.INVALID, "only a restore may send " + kind));
         }
-        return submitOperation(kind,
+        return submitOperation(
+                kind,
                 key.size() + value.size(),
                 Function.identity(),
                 (isCancelled, callback) ->
@@ -400,14 +403,16 @@ public final class ShardfenceClient implements AutoCloseable {
             ByteString key,
             ByteString value,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder) {
-        return submitOperation(kind,
+        return submitOperation(
+                kind,
                 key.size() + value.size(),
                 decoder,
                 (isCancelled, callback) -> writes.addWrite(kind, key, value, timeoutMs, isCancelled, callback));
     }
 
     /** {@code starter} gets a condition that holds once the returned future is done, whoever has completed it. */
-    private <T> CompletableFuture<T> submitOperation(OperationKind kind,
+    private <T> CompletableFuture<T> submitOperation(
+            OperationKind kind,
             int byteCount,
             Function<CompletableFuture<DataResult>, CompletableFuture<T>> decoder,
             BiConsumer<BooleanSupplier, Consumer<DataResult>> starter) {
@@ -417,7 +422,8 @@ public final class ShardfenceClient implements AutoCloseable {
         var unused = tracker.<DataResult>submitRequest(
                         runtime,
                         byteCount,
-                        failure -> DataResult.createFailure(isRead ? tracker.getReadStatus(failure.status()) : failure.status(), failure.reason()),
+                        failure -> DataResult.createFailure(
+                                isRead ? tracker.getReadStatus(failure.status()) : failure.status(), failure.reason()),
                         callback -> starter.accept(decoded::isDone, callback))
                 .thenAccept(result::complete);
         return decoded;

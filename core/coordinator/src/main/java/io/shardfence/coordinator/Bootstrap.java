@@ -44,7 +44,8 @@ final class Bootstrap {
 
     /** Returns whether this coordinator may write its group's first entry. Beside one with a history it is an empty replica. */
     boolean canFoundGroup() {
-        return history.getId() == 0 && otherNodes.stream().filter(Bootstrap::isCoordinator).allMatch(this::isEmpty);
+        return history.getId() == 0
+                && otherNodes.stream().filter(Bootstrap::isCoordinator).allMatch(this::isEmpty);
     }
 
     boolean canDrawHistoryId() {
@@ -70,17 +71,22 @@ final class Bootstrap {
         if (history.getId() != 0 || hasCoordinatorWithHistory()) {
             return Optional.empty();
         }
-        List<NodeInfo> keptServers = otherNodes.stream().filter(node -> getHistoryId(node) != 0).toList();
+        List<NodeInfo> keptServers =
+                otherNodes.stream().filter(node -> getHistoryId(node) != 0).toList();
         if (!keptServers.isEmpty()) {
-            return Optional.of("the coordinators that answer are empty, but a history (" + Histories.formatId(getHistoryId(keptServers.get(0)))
-                    + ") is on " + formatNames(keptServers) + ". If the coordinators' disks are lost, run `recover --coordinators` to rebuild them from the shards."
+            return Optional.of("the coordinators that answer are empty, but a history ("
+                    + Histories.formatId(getHistoryId(keptServers.get(0)))
+                    + ") is on " + formatNames(keptServers)
+                    + ". If the coordinators' disks are lost, run `recover --coordinators` to rebuild them from the shards."
                     + " To create a new cluster instead, empty the data directories of those servers");
         }
-        List<NodeInfo> silentNodes = otherNodes.stream().filter(node -> !isEmpty(node)).toList();
+        List<NodeInfo> silentNodes =
+                otherNodes.stream().filter(node -> !isEmpty(node)).toList();
         return silentNodes.isEmpty()
                 ? Optional.empty()
-                : Optional.of("a new cluster begins only when every node of the cluster file has answered that it is empty; start "
-                        + formatNames(silentNodes));
+                : Optional.of(
+                        "a new cluster begins only when every node of the cluster file has answered that it is empty; start "
+                                + formatNames(silentNodes));
     }
 
     private boolean hasCoordinatorWithHistory() {
@@ -101,6 +107,8 @@ final class Bootstrap {
 
     private static String formatNames(List<NodeInfo> nodes) {
         return nodes.stream().limit(MAX_NAMED_NODE_COUNT).map(NodeInfo::getName).collect(Collectors.joining(", "))
-                + (nodes.size() > MAX_NAMED_NODE_COUNT ? " and " + (nodes.size() - MAX_NAMED_NODE_COUNT) + " more" : "");
+                + (nodes.size() > MAX_NAMED_NODE_COUNT
+                        ? " and " + (nodes.size() - MAX_NAMED_NODE_COUNT) + " more"
+                        : "");
     }
 }

@@ -154,7 +154,10 @@ final class CoordinatorMachine implements StateMachine, LocalReplica {
     /** Begins the cluster's log, if this replica leads an empty one and every node has answered that it is empty. */
     void proposeInitialization() {
         long term = replica.getTerm();
-        if (state == null && replica.isLeader() && initializationTerm != term && host.bootstrap().canDrawHistoryId()) {
+        if (state == null
+                && replica.isLeader()
+                && initializationTerm != term
+                && host.bootstrap().canDrawHistoryId()) {
             ClusterSpec.Builder spec = host.spec().toBuilder();
             spec.getTopologyBuilder().setHistoryId(Histories.drawId(host.env().random()));
             spec.getTopologyBuilder()

@@ -1,5 +1,4 @@
 package io.shardfence.coordinator;
-import io.shardfence.protocol.Verification;
 
 import io.shardfence.coordinator.context.OperationRates;
 import io.shardfence.coordinator.leader.Leader;
@@ -20,6 +19,7 @@ import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Limits;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.Endpoint;
 import io.shardfence.protocol.env.Environment;
@@ -51,7 +51,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +106,13 @@ public final class CoordinatorNode implements Endpoint {
         inbox = new ServerInbox(env.scheduler(), new InboxHandler());
         liveness = new NodeLiveness(env.scheduler());
         prober = new HealthProber(env, reports, this::getTopology, this::getRaftHost);
-        router = new RequestRouter(env, liveness, () -> Objects.requireNonNull(machine), this::getTopology, history, bootstrap::explainWait);
+        router = new RequestRouter(
+                env,
+                liveness,
+                () -> Objects.requireNonNull(machine),
+                this::getTopology,
+                history,
+                bootstrap::explainWait);
         CoordinatorMachine.Host host = new CoordinatorMachine.Host(
                 env, rules, spec, reports, liveness, prober, operationRates, router, bootstrap, this::setTopology);
         raftHost = new RaftHost(

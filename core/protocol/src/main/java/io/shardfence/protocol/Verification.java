@@ -84,11 +84,15 @@ public final class Verification {
         if (history.getId() == 0 || status.getVerified() || isInTopology(peer, status.getJoinId())) {
             return true;
         }
-        NodeIdentity identity = NodeIdentity.newBuilder().setNode(peer).setJoinId(status.getJoinId()).build();
+        NodeIdentity identity = NodeIdentity.newBuilder()
+                .setNode(peer)
+                .setJoinId(status.getJoinId())
+                .build();
         if (introducedPeers.contains(identity) || (peer > maxNodeId && isLoggedMember.test(peer))) {
             return true;
         }
-        // A verified node needs no introduction: it verifies the member that knows the peer, and that member verifies the peer.
+        // A verified node needs no introduction: it verifies the member that knows the peer, and that member verifies
+        // the peer.
         if (!history.isVerified() && unknownPeers.size() < MAX_UNKNOWN_PEER_COUNT) {
             unknownPeers.add(identity);
         }
@@ -107,7 +111,8 @@ public final class Verification {
                 yield false;
             }
             // These are of clients and routers, which need no membership.
-            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY -> true;
+            case DATA_REQUEST, DATA_REPLY, DATA_RELAY, ADMIN_REQUEST, ADMIN_REPLY, SHARD_QUERY, SHARD_QUERY_REPLY ->
+                true;
             default -> admitsPeer(peer);
         };
     }
@@ -135,7 +140,11 @@ public final class Verification {
                 .filter(unknown -> isInTopology(unknown.getNode(), unknown.getJoinId()))
                 .forEach(reply::addIntroducedPeers);
         if (reply.getVerifies() || reply.getIntroducedPeersCount() > 0) {
-            env.network().send(peer, Lane.CONTROL, Envelope.newBuilder().setVerificationReply(reply).build());
+            env.network()
+                    .send(
+                            peer,
+                            Lane.CONTROL,
+                            Envelope.newBuilder().setVerificationReply(reply).build());
         }
     }
 
@@ -145,7 +154,11 @@ public final class Verification {
         }
         if (reply.getVerifies()) {
             history.setVerified(true);
-        } else if (isInTopology(peer, peerStatuses.getOrDefault(peer, HistoryStatus.getDefaultInstance()).getJoinId())) {
+        } else if (isInTopology(
+                peer,
+                peerStatuses
+                        .getOrDefault(peer, HistoryStatus.getDefaultInstance())
+                        .getJoinId())) {
             introducedPeers.addAll(reply.getIntroducedPeersList());
         }
     }
@@ -167,7 +180,10 @@ public final class Verification {
         historyId = history.getId();
         requestId = env.random().nextLong();
         introducedPeers.clear();
-        peerStatuses.values().removeIf(status -> !Histories.areCompatible(historyId, status.getHistory().getId()));
+        peerStatuses
+                .values()
+                .removeIf(status ->
+                        !Histories.areCompatible(historyId, status.getHistory().getId()));
         env.scheduler().defer(this::sendRequests);
     }
 
@@ -176,11 +192,19 @@ public final class Verification {
             return;
         }
         Set<Integer> peers = new LinkedHashSet<>(Topologies.listCoordinators(topology));
-        addNextPeers(peers, peerStatuses.keySet().intStream().filter(peer -> peerStatuses.get(peer).getVerified()).boxed().toList());
+        addNextPeers(
+                peers,
+                peerStatuses
+                        .keySet()
+                        .intStream()
+                        .filter(peer -> peerStatuses.get(peer).getVerified())
+                        .boxed()
+                        .toList());
         addNextPeers(
                 peers,
                 topology.getNodesList().stream()
-                        .filter(node -> node.getRole() == NodeRole.NODE_ROLE_SERVER && peerStatuses.containsKey(node.getId()))
+                        .filter(node ->
+                                node.getRole() == NodeRole.NODE_ROLE_SERVER && peerStatuses.containsKey(node.getId()))
                         .map(NodeInfo::getId)
                         .toList());
         roundCount++;

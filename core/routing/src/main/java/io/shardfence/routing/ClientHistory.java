@@ -46,7 +46,10 @@ final class ClientHistory {
         long peerId = status.getHistory().getId();
         if (status.getVerified() && id == 0) {
             id = peerId;
-            env.network().setHistoryStatus(HistoryStatus.newBuilder().setHistory(status.getHistory()).build());
+            env.network()
+                    .setHistoryStatus(HistoryStatus.newBuilder()
+                            .setHistory(status.getHistory())
+                            .build());
         }
         if (status.getVerified() && peerId == id) {
             verifiedNodes.add(node);
@@ -68,9 +71,10 @@ final class ClientHistory {
     private void checkForChange(int node, long peerId) {
         isTimerRunning = false;
         if (!hasOwnReply) {
-            changeListener.accept("the cluster was created again, restored or recovered: this client belongs to history "
-                    + Histories.formatId(id) + ", but node " + node + " to " + Histories.formatId(peerId)
-                    + "; connect a new client to use it");
+            changeListener.accept(
+                    "the cluster was created again, restored or recovered: this client belongs to history "
+                            + Histories.formatId(id) + ", but node " + node + " to " + Histories.formatId(peerId)
+                            + "; connect a new client to use it");
         }
     }
 }

@@ -1,10 +1,10 @@
 package io.shardfence.shard;
-import io.shardfence.protocol.Verification;
 
 import io.shardfence.protocol.CoordinatorTokens;
 import io.shardfence.protocol.NodeHistory;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Topologies;
+import io.shardfence.protocol.Verification;
 import io.shardfence.protocol.env.BackupWorkers;
 import io.shardfence.protocol.env.DamagedStores;
 import io.shardfence.protocol.env.DiskUsage;
@@ -379,7 +379,8 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onQuery(int peer, ShardQuery query) {
-        ShardReplica shard = query.hasSalvageRows() ? shards.find(query.getShard()) : findServingShard(query.getShard());
+        ShardReplica shard =
+                query.hasSalvageRows() ? shards.find(query.getShard()) : findServingShard(query.getShard());
         if (query.getBackup().hasLoad() || query.getBackup().hasProbe()) {
             QueryHandler.sendReply(server, peer, query, server.backupWork().pollLoad(query.getBackup()));
         } else if (shard != null) {

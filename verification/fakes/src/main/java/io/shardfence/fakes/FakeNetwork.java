@@ -221,7 +221,11 @@ public final class FakeNetwork {
         if (senderPort != null
                 && link.blockCount == 0
                 && !(isAccepted && senderPort.hasPeerStatus(receiver, receiverPort.getHistoryStatus()))) {
-            senderPort.getProcess().scheduleUs(getProfile(link).minDelayUs(), () -> senderPort.acceptPeerStatus(receiver, receiverPort.getHistoryStatus()));
+            senderPort
+                    .getProcess()
+                    .scheduleUs(
+                            getProfile(link).minDelayUs(),
+                            () -> senderPort.acceptPeerStatus(receiver, receiverPort.getHistoryStatus()));
         }
         return isAccepted;
     }

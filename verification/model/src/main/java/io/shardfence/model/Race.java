@@ -144,18 +144,35 @@ public enum Race implements KnownRace {
     VERSION_NAMES_TOPOLOGY(
             Bounds.LOST_TOPOLOGIES, "ServerConverges", "Topologies match if their versions and placements do."),
     NO_HISTORY_ID(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "Only the file's cluster id identifies a cluster."),
-    CONNECTION_OUTLIVES_ID(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "A node that learns its history id keeps its connections."),
+    CONNECTION_OUTLIVES_ID(
+            Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "A node that learns its history id keeps its connections."),
     RELAY_OMITS_HISTORY(Bounds.SECOND_BOOTSTRAP, "HistoriesStayApart", "A relayed message names no history id."),
-    BOOTSTRAP_BESIDE_A_HISTORY(Bounds.SECOND_BOOTSTRAP, "BootstrapHidesNoRow", "The first leader draws an id although a node has a history."),
-    BOOTSTRAP_WITHOUT_ANSWERS(Bounds.SECOND_BOOTSTRAP, "BootstrapHidesNoRow", "The first leader does not wait for a silent node."),
-    QUORUM_ACTIVATES_SHARD(Bounds.SECOND_BOOTSTRAP, "ActiveShardHasASpare", "A shard becomes active before all of its replicas have recovered."),
-    UNVERIFIED_SERVER_SERVES(Bounds.LATER_NODES, "LaterNodeIsSilent", "A server answers clients before it is verified."),
+    BOOTSTRAP_BESIDE_A_HISTORY(
+            Bounds.SECOND_BOOTSTRAP,
+            "BootstrapHidesNoRow",
+            "The first leader draws an id although a node has a history."),
+    BOOTSTRAP_WITHOUT_ANSWERS(
+            Bounds.SECOND_BOOTSTRAP, "BootstrapHidesNoRow", "The first leader does not wait for a silent node."),
+    QUORUM_ACTIVATES_SHARD(
+            Bounds.SECOND_BOOTSTRAP,
+            "ActiveShardHasASpare",
+            "A shard becomes active before all of its replicas have recovered."),
+    UNVERIFIED_SERVER_SERVES(
+            Bounds.LATER_NODES, "LaterNodeIsSilent", "A server answers clients before it is verified."),
     RESTART_VERIFIES_ITSELF(Bounds.LATER_NODES, "LaterNodeIsSilent", "A process begins as verified."),
-    LEADER_VERIFIES_ITSELF(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A coordinator leader is verified without the witness shards."),
+    LEADER_VERIFIES_ITSELF(
+            Bounds.LATER_NODES,
+            "DiscardedLogIsNotFollowed",
+            "A coordinator leader is verified without the witness shards."),
     PEER_VERIFIES_ANY_NODE(Bounds.LATER_NODES, "LaterNodeIsSilent", "A peer verifies a node that its topology lacks."),
-    ID_IDENTIFIES_NODE(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node whose id was assigned again counts as that member."),
-    UNKNOWN_NODE_REPLICATES(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node takes Raft messages from any peer."),
-    ANY_NODE_INTRODUCES(Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node that the topology lacks can introduce another."),
+    ID_IDENTIFIES_NODE(
+            Bounds.LATER_NODES,
+            "DiscardedLogIsNotFollowed",
+            "A node whose id was assigned again counts as that member."),
+    UNKNOWN_NODE_REPLICATES(
+            Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node takes Raft messages from any peer."),
+    ANY_NODE_INTRODUCES(
+            Bounds.LATER_NODES, "DiscardedLogIsNotFollowed", "A node that the topology lacks can introduce another."),
     NO_INTRODUCTION(Bounds.COLD_START, "ColdStartEnds", "A node admits an unknown peer only if that is verified."),
     SPONSOR_ADMITS_ANY_COORDINATOR(
             Bounds.LATER_COORDINATOR,

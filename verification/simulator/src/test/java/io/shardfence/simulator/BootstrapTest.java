@@ -40,8 +40,11 @@ class BootstrapTest {
         nodes.stream().filter(node -> !node.equals(late)).forEach(SimulatedNode::start);
         simulation.getScheduler().runFor(60_000);
 
-        assertThat(nodes).filteredOn(SimulatedNode::isRunning).allMatch(node -> node.getHistory().getId() == 0);
-        assertThat(readStatus().getError().getReason()).endsWith("start " + late.getInfo().getName());
+        assertThat(nodes)
+                .filteredOn(SimulatedNode::isRunning)
+                .allMatch(node -> node.getHistory().getId() == 0);
+        assertThat(readStatus().getError().getReason())
+                .endsWith("start " + late.getInfo().getName());
 
         simulation.startCluster();
         long historyId = readStatus().getHistoryId();
@@ -57,7 +60,8 @@ class BootstrapTest {
         kept.getProcess().crash();
 
         bootstrapAgain(nodes.subList(0, 5));
-        assertThat(readStatus().getError().getReason()).endsWith("start " + kept.getInfo().getName());
+        assertThat(readStatus().getError().getReason())
+                .endsWith("start " + kept.getInfo().getName());
         kept.start();
         simulation.getScheduler().runFor(20_000);
 
@@ -83,7 +87,8 @@ class BootstrapTest {
         bootstrapAgain(coordinators.subList(0, 2));
         coordinators.get(2).start();
         simulation.getScheduler().runFor(20_000);
-        assertThat(coordinators.get(0).getRaftHost().getWaitingReplicas().get(0).getEmptyNodesList()).containsExactly(1, 2);
+        assertThat(coordinators.get(0).getRaftHost().getWaitingReplicas().get(0).getEmptyNodesList())
+                .containsExactly(1, 2);
     }
 
     @Test
@@ -110,7 +115,11 @@ class BootstrapTest {
         execute(OperationKind.OPERATION_KIND_SET);
 
         for (SimulatedNode server : nodes.subList(3, 6)) {
-            server.getHistory().adoptChild(ClusterHistory.newBuilder().setId(7).setParentId(client.getHistoryId()).build());
+            server.getHistory()
+                    .adoptChild(ClusterHistory.newBuilder()
+                            .setId(7)
+                            .setParentId(client.getHistoryId())
+                            .build());
             server.getHistory().setVerified(true);
         }
 
@@ -122,13 +131,21 @@ class BootstrapTest {
     void runningClusterMovesToAChildHistoryThatAnEmptiedNodeJoins() {
         simulation.startCluster();
         execute(OperationKind.OPERATION_KIND_SET);
-        ClusterHistory child = ClusterHistory.newBuilder().setId(7).setParentId(client.getHistoryId()).build();
+        ClusterHistory child = ClusterHistory.newBuilder()
+                .setId(7)
+                .setParentId(client.getHistoryId())
+                .build();
 
         assertThat(nodes).allMatch(node -> node.getHistory().adoptChild(child));
         bootstrapAgain(coordinators.subList(0, 1));
 
-        assertThat(nodes).allMatch(node -> node.getHistory().getHistory().equals(child) && node.getHistory().isVerified());
-        assertThat(nodes.get(0).getHistory().adoptChild(child.toBuilder().setId(8).build())).isFalse();
+        assertThat(nodes)
+                .allMatch(node -> node.getHistory().getHistory().equals(child)
+                        && node.getHistory().isVerified());
+        assertThat(nodes.get(0)
+                        .getHistory()
+                        .adoptChild(child.toBuilder().setId(8).build()))
+                .isFalse();
     }
 
     private void bootstrapAgain(List<SimulatedNode> emptiedNodes) {
@@ -142,8 +159,11 @@ class BootstrapTest {
 
     /** It uses a new client, which belongs to no history yet. */
     private AdminReply readStatus() {
-        AdminRequest request = AdminRequest.newBuilder().setStatus(StatusQuery.getDefaultInstance()).build();
-        return simulation.awaitResult(callback -> cluster.startClient().client().sendAdminRequest(request, 10_000, callback));
+        AdminRequest request = AdminRequest.newBuilder()
+                .setStatus(StatusQuery.getDefaultInstance())
+                .build();
+        return simulation.awaitResult(
+                callback -> cluster.startClient().client().sendAdminRequest(request, 10_000, callback));
     }
 
     private DataResult execute(OperationKind kind) {

@@ -1,12 +1,11 @@
 package io.shardfence.simulator;
-import io.shardfence.fakes.FakeNetwork;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
-import io.shardfence.fakes.KnownBugs;
+import io.shardfence.fakes.FakeNetwork;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -27,8 +26,8 @@ class FirstStartTest {
 
     @Test
     void shardSurvivesAnEmptyDiskBeforeTheFounderHasItsReplica() {
-        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) ->
-                receiver != founder.getId() || !message.getCoordinatorHeartbeat().hasTopology();
+        FakeNetwork.MessageFilter filter = (sender, receiver, lane, message) -> receiver != founder.getId()
+                || !message.getCoordinatorHeartbeat().hasTopology();
         cluster.getNetwork().addFilter(filter);
         cluster.getAllNodes().forEach(SimulatedNode::start);
         simulation.requireOutcome(

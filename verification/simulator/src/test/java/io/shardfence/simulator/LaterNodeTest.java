@@ -1,6 +1,4 @@
 package io.shardfence.simulator;
-import java.util.Collections;
-import java.util.Random;
 
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +10,6 @@ import io.shardfence.coordinator.state.CoordinatorView;
 import io.shardfence.fakes.Commands;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.FakePort;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.env.Lane;
 import io.shardfence.protocol.wire.AdminRequest;
@@ -34,9 +31,11 @@ import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -303,7 +302,6 @@ class LaterNodeTest {
 
         startNodes(laterNodes);
 
-        
         assertThat(laterNodes).noneMatch(this::servesReads);
     }
 
@@ -336,12 +334,14 @@ class LaterNodeTest {
                 restarted.getProcess().crash();
                 restarted.start();
             }
-            assertThat(laterNodes).noneMatch(later -> later.isRunning() && later.getHistory().isVerified());
+            assertThat(laterNodes)
+                    .noneMatch(later -> later.isRunning() && later.getHistory().isVerified());
         }
 
         assertThat(readValue()).isEqualTo("snapshot");
         assertThat(isRolledBack()).isFalse();
-        assertThat(laterNodes).noneMatch(later -> later.isRunning() && later.getHistory().isVerified());
+        assertThat(laterNodes)
+                .noneMatch(later -> later.isRunning() && later.getHistory().isVerified());
     }
 
     /** Nothing is verified after the power failure, so only a member's topology can show that the addition is real. */

@@ -3,10 +3,8 @@ package io.shardfence.simulator;
 import static io.shardfence.protocol.wire.OutcomeStatus.OUTCOME_STATUS_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardfence.coordinator.state.ClusterState;
 import io.shardfence.fakes.FakeDisk;
 import io.shardfence.fakes.KnownBugs;
-import io.shardfence.protocol.Topologies;
 import io.shardfence.protocol.wire.AddShardsCommand;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.raft.RaftOptions;
@@ -14,7 +12,6 @@ import io.shardfence.simulator.cluster.ClusterShape;
 import io.shardfence.simulator.cluster.RuleSet;
 import io.shardfence.simulator.cluster.SimulatedCluster;
 import io.shardfence.simulator.cluster.SimulatedNode;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The only coordinator loses its disk, and is bootstrapped again beside three servers. */
@@ -51,7 +48,9 @@ class LostCoordinatorsTest {
         assertThat(simulation.getCluster().findShardLeader(0)).isPresent();
         KnownBugs.expectFailure(
                 "bootstrap-2",
-                () -> assertThat(server.isRecovered(simulation.getCluster().getNode(2).getTopology())).isTrue());
+                () -> assertThat(server.isRecovered(
+                                simulation.getCluster().getNode(2).getTopology()))
+                        .isTrue());
     }
 
     private static Simulation startSimulation(int shardCount, int replicaCount) {

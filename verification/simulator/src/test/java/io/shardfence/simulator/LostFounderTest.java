@@ -108,7 +108,8 @@ class LostFounderTest {
     @ValueSource(booleans = {false, true})
     void founderThatReturnsBeforeItsReplacementCompletesTheShard(boolean losesDisk) {
         listSurvivors().forEach(node -> node.getRaftHost().trustDisks());
-        simulation.waitUntil("the shard has a leader", () -> cluster.findShardLeader(SHARD).isPresent());
+        simulation.waitUntil(
+                "the shard has a leader", () -> cluster.findShardLeader(SHARD).isPresent());
         simulation.getScheduler().runFor(5_000);
         SimulatedNode peer =
                 cluster.getNode(cluster.getTopology().getShards(SHARD).getReplicas(1));

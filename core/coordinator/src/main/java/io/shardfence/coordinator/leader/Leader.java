@@ -1,6 +1,4 @@
 package io.shardfence.coordinator.leader;
-import io.shardfence.protocol.Groups;
-import java.util.List;
 
 import io.shardfence.coordinator.balance.Balancer;
 import io.shardfence.coordinator.balance.ChunkRepair;
@@ -37,6 +35,7 @@ import io.shardfence.coordinator.query.StatusQueries;
 import io.shardfence.coordinator.state.Copy;
 import io.shardfence.coordinator.state.StateListener;
 import io.shardfence.protocol.CoordinatorTokens;
+import io.shardfence.protocol.Groups;
 import io.shardfence.protocol.Queries;
 import io.shardfence.protocol.WitnessShards;
 import io.shardfence.protocol.env.DeferredTask;
@@ -52,6 +51,7 @@ import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.ShardReport;
 import io.shardfence.protocol.wire.TokenRedemption;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -341,7 +341,10 @@ public final class Leader implements StateListener {
             return context.isLeadershipWitnessed();
         }
         List<Integer> shards = context.getWitnesses().getShards();
-        return shards.stream().filter(shard -> context.reports().getLeaderNode(shard) != 0).count() >= Groups.getQuorumSize(shards.size());
+        return shards.stream()
+                        .filter(shard -> context.reports().getLeaderNode(shard) != 0)
+                        .count()
+                >= Groups.getQuorumSize(shards.size());
     }
 
     public void onDisconnect(int node) {

@@ -187,6 +187,8 @@ public final class ServerLinks implements Network {
         if (heartbeat.getLinkedCoordinatorsList().contains(env.nodeId())) {
             directLinkTimesMs.put(server, nowMs);
             routes.remove(server);
+            // The next disconnection counts again. A restart causes one discovery, whose reply is relayed.
+            relayTimesMs.remove(server);
             discoveries.recordContact(server);
         } else if (directLinkTimesMs.containsKey(server)) {
             directLinkTimesMs.remove(server);

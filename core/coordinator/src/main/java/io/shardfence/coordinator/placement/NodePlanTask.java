@@ -14,7 +14,6 @@ import io.shardfence.protocol.wire.Outcome;
 import io.shardfence.protocol.wire.OutcomeStatus;
 import io.shardfence.protocol.wire.ServerPlan;
 import io.shardfence.protocol.wire.ShardInfo;
-import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -85,7 +84,8 @@ public final class NodePlanTask implements QueryTask {
     private static NodePlanReply.Builder computePlan(PlacementSnapshot snapshot, long[] rowBytesByShard) {
         ReplicaPlanner planner = new ReplicaPlanner(snapshot, MAX_FORECAST_REPLICA_COUNT);
         Topology.Builder after = snapshot.topology().toBuilder();
-        snapshot.topology().getShardsList()
+        snapshot.topology()
+                .getShardsList()
                 .forEach(shard -> after.setShards(
                         shard.getId(), planner.replaceReplica(shard, 0).orElse(shard)));
         planner.draftMoves(

@@ -12,7 +12,6 @@ import io.shardfence.protocol.wire.ShardInfo;
 import io.shardfence.protocol.wire.ShardStatus;
 import io.shardfence.protocol.wire.Topology;
 import io.shardfence.protocol.wire.UpdateTopology;
-import java.util.List;
 import java.util.Optional;
 
 /** Activates formed shards, starts, pauses, cancels and completes replica moves, and removes the nodes that have left. */
@@ -113,7 +112,9 @@ public final class TopologyDriver {
         int id = shard.getId();
         return !Topologies.isChangingReplicas(shard)
                 && context.reports().getLeaderNode(id) != 0
-                && context.state().decisions.contains(context.reports().getReport(id).getDecision())
+                && context.state()
+                        .decisions
+                        .contains(context.reports().getReport(id).getDecision())
                 && shard.getReplicasList().stream()
                         .map(node -> context.liveness().getMemberHealth(id, node))
                         .allMatch(member -> member.getVoter() && member.getRecovered());

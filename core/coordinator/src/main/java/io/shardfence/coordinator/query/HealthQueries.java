@@ -243,8 +243,12 @@ public record HealthQueries(LeaderContext context, HealthProber prober) {
         } else if (group != Groups.COORDINATOR
                 && context.reports().getReport(group).getSequence() == 0) {
             outage = "it is forming";
-        } else if (group != Groups.COORDINATOR && context.liveness().getRecentHeartbeat(context.reports().getLeaderNode(group)).getUnverified()) {
-            outage = "its leader is not verified, which after a start of all nodes needs the coordinators and most witness shards";
+        } else if (group != Groups.COORDINATOR
+                && context.liveness()
+                        .getRecentHeartbeat(context.reports().getLeaderNode(group))
+                        .getUnverified()) {
+            outage =
+                    "its leader is not verified, which after a start of all nodes needs the coordinators and most witness shards";
         }
         return new GroupCondition(group, health.getMembersList(), outage);
     }

@@ -1,5 +1,4 @@
 package io.shardfence.coordinator.request;
-import java.util.Optional;
 
 import io.shardfence.coordinator.context.AdminCall;
 import io.shardfence.coordinator.context.QueryTask;
@@ -28,6 +27,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -150,8 +150,9 @@ public final class RequestRouter {
             NodeLiveness liveness,
             Supplier<LocalReplica> local,
             Supplier<Topology> topology,
-            NodeHistory history, Supplier<Optional<String>> bootstrapWait) {
-this.bootstrapWait = bootstrapWait;
+            NodeHistory history,
+            Supplier<Optional<String>> bootstrapWait) {
+        this.bootstrapWait = bootstrapWait;
         this.history = history;
         this.env = env;
         this.liveness = liveness;

@@ -24,7 +24,6 @@ import io.shardfence.protocol.wire.Hold;
 import io.shardfence.protocol.wire.Job;
 import io.shardfence.protocol.wire.MarkRollback;
 import io.shardfence.protocol.wire.Outcome;
-import io.shardfence.protocol.wire.ServerHeartbeat;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.protocol.wire.StopCommand;
 import io.shardfence.protocol.wire.Topology;

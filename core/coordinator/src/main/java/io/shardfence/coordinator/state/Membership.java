@@ -150,8 +150,11 @@ public final class Membership {
                     || (shard.getChangePaused() && !previous.getChangePaused())) {
                 placementVersions.set(shard.getId(), topology.getVersion() + 1);
             }
-            boolean replacesFounder = shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING && Topologies.isChangingReplicas(shard);
-            next.setShards(shard.getId(), replacesFounder ? shard.toBuilder().setReplacedFounder(true).build() : shard);
+            boolean replacesFounder =
+                    shard.getStatus() == ShardStatus.SHARD_STATUS_FORMING && Topologies.isChangingReplicas(shard);
+            next.setShards(
+                    shard.getId(),
+                    replacesFounder ? shard.toBuilder().setReplacedFounder(true).build() : shard);
         }
         publishTopology(next, update.getLostVersion());
         return true;
