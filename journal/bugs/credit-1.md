@@ -1,4 +1,4 @@
-# credit-1: inserts fail beside a drain under a low server rate (open)
+# credit-1: inserts fail beside a drain under a low server rate
 
 **Found by** a model that reran the script of another bug, without any fault.
 
@@ -33,11 +33,22 @@ A model that tested it found window-1: beside eight inserters at twice the serve
 | The drain of window-1 | 62 to 82 s, four runs | Not ended after 100 and 190 s | Not ended after 100 s, twice, and 160 s, twice |
 
 The last column's rule was meant to restore the behavior of 0.6.0 under such a load. It cut a simulated drain from 165 to 94 s. Why it failed on real processes is unknown.
-One credit that the scans of a server share was not built. It would bound their growth, and limit the script's clients to the server rate.
 
 **A second cause, fixed.** A pass over the stored changed keys read only as many keys as fit into one batch: six of 1 KiB at this rate. Most had been sent, so most requests carried two cursors and at most one row,
 and earned no credit. The page now grows with the share of the keys that the pass skips, up to 256 KiB. `CopySenderTest.sparsePassSkipsMoreKeysThanFitIntoABatch` shows it.
 
-**Workaround.** Raise `--server-rate`, or retry the writes.
+## Fix
 
-**Test.** Both cases of `QueuedScanTest` expect the failure, beside scans and beside copies that catch up. They require that the job commits, and that every failed insert is `UNAVAILABLE` and names the rate.
+Each server keeps a `SharedCredit`. Every accepted batch of any copy adds three quarters of its bytes, and every write that a copy's own credit admits is also charged to it. A write that its own copy would
+delay is admitted if that balance covers it. So a copy that waits for older ones spends what they have earned and not used, and all copies together still grow by at most three quarters of what is sent.
+That is the difference from both attempts, which let a waiting copy grow without any bound. The balance stays within 1 MiB of zero.
+
+| Choice, by reasoning | Why |
+|---|---|
+| The shared credit is a second source, and does not replace each copy's own | The own credit bounds the backlog at the freeze. A copy that has caught up, or whose last batch is on its way, cannot borrow. |
+| A copy with a job's `--rate` cannot borrow | Faster copies would pay for writes that its own throttle can never send. |
+| No scan is aborted when the credit is empty | The writes then exceed three quarters of the copy rate. The aborted chunk would be just as hot at its next move, and a drain would never end. |
+
+**Limit.** Writes to moving chunks above three quarters of the rate at which their server copies are slowed, and can end `UNAVAILABLE`. Either they or the copy must yield.
+
+**Tests.** Both cases of `QueuedScanTest` now require that no insert fails. The second had stopped showing the bug before this fix, for a reason that was not found. `HotChunksDrainTest`, which caught the second attempt, passes unchanged.

@@ -43,6 +43,7 @@ final class CopyScheduler {
 
     private final DeferredTask sendTask;
     private final BatchWindow window = new BatchWindow();
+    private final SharedCredit sharedCredit = new SharedCredit();
     private final RecentChangesBudget recentChangesBudget = new RecentChangesBudget();
     private long inFlightBytes;
     private int followerExportCount;
@@ -62,6 +63,10 @@ final class CopyScheduler {
 
     RecentChangesBudget getRecentChangesBudget() {
         return recentChangesBudget;
+    }
+
+    SharedCredit getSharedCredit() {
+        return sharedCredit;
     }
 
     EventLoopShare getLoopShare() {

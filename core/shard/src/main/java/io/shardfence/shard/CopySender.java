@@ -233,12 +233,21 @@ final class CopySender {
             return server.getNowMs() >= recipientGraceEndMs;
         }
         WriteCredit credit = getCredit();
+        SharedCredit sharedCredit = server.copyScheduler().getSharedCredit();
         if (!credit.admitsWrite(costBytes) && isDelayingWrites()) {
-            return false;
+            return canUseSharedCredit() && sharedCredit.admitWrite(costBytes);
         }
         credit.chargeWrite(costBytes);
+        sharedCredit.chargeWrite(costBytes);
         checkOverdraft();
         return true;
+    }
+
+    /** Only its own credit bounds a copy that its job throttles, and the backlog of one that is about to be frozen. */
+    private boolean canUseSharedCredit() {
+        return copy.getDirective().getBytesPerSecond() == 0
+                && (!cursor.getScanComplete()
+                        || (!isCaughtUp() && buildRelease == null && !requests.anyMatch(Sent::complete)));
     }
 
     /** Does whatever is due. It is called after every event that concerns the copy, and on every tick. */
@@ -605,8 +614,11 @@ final class CopySender {
         CopyBatch batch = sent.request().getBatch();
         acceptedByteCount += sent.getRowByteCount();
         if (batch.getFrom().getScanComplete()) {
-            writeCredit.onChangesAccepted(batch, state.getRowFormat());
+            long changeBytes = WriteCredit.countChangeBytes(batch, state.getRowFormat());
+            writeCredit.onChangesAccepted(changeBytes);
+            server.copyScheduler().getSharedCredit().onBatchAccepted(changeBytes);
         } else {
+            server.copyScheduler().getSharedCredit().onBatchAccepted(sent.getRowByteCount());
             scannedByteCount += sent.getRowByteCount();
             scanCredit.onBatchAccepted(sent.getRowByteCount(), server.getNowMs());
         }

@@ -71,15 +71,15 @@ final class WriteCredit {
         balanceBytes -= Math.max(0, countChangeBytes(batch, rowFormat) - unlistedBytes);
     }
 
-    void onChangesAccepted(CopyBatch batch, RowFormat rowFormat) {
-        addCredit((long) (WRITE_FRACTION * countChangeBytes(batch, rowFormat)));
+    void onChangesAccepted(long changeBytes) {
+        addCredit((long) (WRITE_FRACTION * changeBytes));
     }
 
     /**
      * Counts the bytes of {@code batch} as writes are charged: without message headers and row trailers. With them, small
      * rows and batches without a change would earn more credit than their writes cost.
      */
-    private static long countChangeBytes(CopyBatch batch, RowFormat rowFormat) {
+    static long countChangeBytes(CopyBatch batch, RowFormat rowFormat) {
         long byteCount = 0;
         for (Row row : batch.getRowsList()) {
             byteCount += row.getKey().size()

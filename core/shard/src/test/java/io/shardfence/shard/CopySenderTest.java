@@ -3,7 +3,6 @@ package io.shardfence.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.CopyBatch;
 import io.shardfence.protocol.wire.CopyCursor;
 import io.shardfence.protocol.wire.CopyReply;
@@ -134,7 +133,7 @@ class CopySenderTest {
         assertThat(batches.get(0).getRowsCount()).isEqualTo(10);
     }
 
-    /** A pass that outlasts the leader's process is followed by another. See journal/bugs/stalls-5.md. */
+    /** A pass that outlasts the leader's process would be followed by another. See journal/bugs/stalls-5.md. */
     @Test
     void restartedLeaderSendsTheLastChangeWithoutAPassOverAllChangedKeys() {
         startSender(MovePhase.MOVE_PHASE_COPY);
@@ -151,7 +150,7 @@ class CopySenderTest {
 
         server.scheduler.waitUntil(() -> !batches.isEmpty(), 10_000);
         long changeCount = batches.get(0).getTo().getChangeCount();
-        KnownBugs.expectFailure("stalls-5", () -> assertThat(changeCount).isEqualTo(CHANGED_KEY_COUNT));
+        assertThat(changeCount).isEqualTo(CHANGED_KEY_COUNT);
     }
 
     @ParameterizedTest

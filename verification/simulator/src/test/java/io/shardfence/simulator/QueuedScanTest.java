@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult;
-import io.shardfence.client.DataResult.Status;
 import io.shardfence.fakes.Commands;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.wire.Command;
 import io.shardfence.protocol.wire.Settings;
 import io.shardfence.simulator.cluster.ClusterShape;
@@ -76,10 +74,7 @@ class QueuedScanTest {
         }
         List<DataResult> failures =
                 results.stream().filter(DataResult::isFailure).toList();
-        assertThat(failures)
-                .allMatch(result ->
-                        result.status() == Status.UNAVAILABLE && result.reason().contains("--server-rate"));
-        KnownBugs.expectFailure("credit-1", () -> assertThat(failures).isEmpty());
+        assertThat(failures).isEmpty();
     }
 
     private List<DataResult> insertRows(int rowCount, int valueBytes, long intervalMs) {

@@ -47,8 +47,8 @@ final class ChangedKeys {
         return StoreKeys.encodeRange(StoreKeys.CHANGED_KEY, copy.getId(), from, -1);
     }
 
-    /** {@code value} is the stored one, or null for a delete. Returns the row's size. */
-    int recordChange(Copy copy, RowAddress row, long changeIndex, byte @Nullable [] value) {
+    /** {@code value} is the stored one, or null for a delete. */
+    Change recordChange(Copy copy, RowAddress row, long changeIndex, byte @Nullable [] value) {
         byte[] storeKey = encodeKey(copy, row);
         int rowBytes = ChunkSamples.getRowBytes(row.key().size(), value == null ? 0 : value.length);
         int checksum = computeChecksum(row, value);
@@ -59,11 +59,12 @@ final class ChangedKeys {
                         .putInt(rowBytes)
                         .putInt(checksum)
                         .array());
+        // The row's own key is a view that retains its whole log entry.
+        Change change = new Change(StoreKeys.decodeKey(storeKey), changeIndex, rowBytes, checksum);
         if (copy.recentChanges != null) {
-            // The row's own key is a view that retains its whole log entry.
-            copy.recentChanges.addChange(new Change(StoreKeys.decodeKey(storeKey), changeIndex, rowBytes, checksum));
+            copy.recentChanges.addChange(change);
         }
-        return rowBytes;
+        return change;
     }
 
     void deleteChanges(Copy copy) {

@@ -139,6 +139,8 @@ public final class CopySource {
             scanDeleteRecords(from, maxBytes, onBuilt);
         } else if (hasCachedChanges(from)) {
             readRecentChanges(from, Objects.requireNonNull(copy.recentChanges), maxBytes, onBuilt);
+        } else if (!from.hasScanCursor() && state.changeRing.mayHaveChange(copy, from.getChangeCount())) {
+            readChangeRing(from, maxBytes, onBuilt);
         } else {
             scanChangedKeys(from, maxBytes, onBuilt);
         }
@@ -388,6 +390,26 @@ public final class CopySource {
                 maxBytes,
                 next -> from.toBuilder().setChangeCount(next == null ? endIndex : next.index()),
                 onBuilt);
+    }
+
+    private void readChangeRing(CopyCursor from, int maxBytes, Consumer<CopyBatch.@Nullable Builder> onBuilt) {
+        KeyRange range = state.changeRing.getRange(copy, from.getChangeCount());
+        StoreSnapshot snapshot = state.store.openSnapshot(range);
+        buildCleanup = snapshot::close;
+        snapshot.readPage(List.of(range), MAX_CHANGES_PER_BATCH, state.rules.getMaxPageBytes(), stored -> {
+            cancelBuild();
+            ChangeRing.Page page = ChangeRing.decodePage(stored.values(), from.getChangeCount());
+            if (page.changes().isEmpty()) {
+                scanChangedKeys(from, maxBytes, onBuilt);
+            } else {
+                state.env.tracer().hitProbe(ShardProbe.CHANGE_RING_READ);
+                readChangedRows(
+                        page.changes(),
+                        maxBytes,
+                        next -> from.toBuilder().setChangeCount(next == null ? page.endIndex() : next.index()),
+                        onBuilt);
+            }
+        });
     }
 
     /** One step of a pass over the stored changed keys, which brings the recipient up to the pass's change count. */

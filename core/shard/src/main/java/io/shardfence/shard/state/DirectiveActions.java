@@ -173,6 +173,7 @@ public final class DirectiveActions {
     private void endCopy(Copy copy) {
         state.copies.releaseChunks(copy);
         state.changedKeys.deleteChanges(copy);
+        state.changeRing.deleteChanges(copy);
         copy.releaseRecentChanges();
     }
 

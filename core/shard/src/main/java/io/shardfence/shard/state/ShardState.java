@@ -41,6 +41,7 @@ public final class ShardState {
     final RowStore rows;
     final Copies copies = new Copies();
     final ChangedKeys changedKeys;
+    final ChangeRing changeRing;
     final DeleteRecords deleteRecords;
     final WriteRecords writeRecords;
     final ShardHistory history;
@@ -72,6 +73,7 @@ public final class ShardState {
         samples = new ChunkSamples(store);
         rows = new RowStore(store, samples, prefetched);
         changedKeys = new ChangedKeys(store);
+        changeRing = new ChangeRing(store, rules);
         history = new ShardHistory(store);
         deleteRecords = new DeleteRecords(this, checkpoint.getDeleteRecords());
         savedEvictionBound = checkpoint.getEvictionBound();

@@ -34,6 +34,9 @@ final class StoreKeys {
     static final byte ROW = 'r';
     /** Keyed as rows are, with a copy id in place of the storage id. */
     static final byte CHANGED_KEY = 'k';
+    /** Keyed by copy id and slot. See {@link ChangeRing}. */
+    static final byte CHANGE_SLOT = 'c';
+
     /** Keyed as rows are, with a row version in place of the storage id. */
     static final byte DELETE_RECORD = 'd';
 

@@ -181,7 +181,9 @@ public final class WriteActions {
         state.addByteCount(growthBytes);
         if (copy != null) {
             copy.growthBytes += growthBytes;
-            copy.changeByteCount += state.changedKeys.recordChange(copy, row, copy.changeCount++, value);
+            RecentChanges.Change change = state.changedKeys.recordChange(copy, row, copy.changeCount++, value);
+            state.changeRing.recordChange(copy, change);
+            copy.changeByteCount += change.rowBytes();
             copy.lastChange = state.history.getCurrentEntry();
             state.markCheckpointChanged();
         }
