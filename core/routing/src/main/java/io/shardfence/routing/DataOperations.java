@@ -44,6 +44,8 @@ final class DataOperations {
     /** Covers the transport's reconnect backoff, after which it reports an attempt as unsent. */
     private static final long CONNECT_ALLOWANCE_MS = 100;
 
+    private static final long COMMIT_ALLOWANCE_MS = 100;
+
     private static final long WATCH_INTERVAL_MS = 1_000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_OVERLOAD_RETRIES = 3;
@@ -222,6 +224,10 @@ final class DataOperations {
         if (operation == null) {
             env.tracer().hitProbe(ClientProbe.ABANDONED_WRITE_NOT_CONFIRMED);
         } else if (operation.caller.isProvisionallyAbandoned()) {
+            if (operation.attempt == 1 && !operation.hasShardConflict) {
+                operation.hasShardConflict = true;
+                operation.isUnconfirmed = true;
+            }
             operation.pendingProofCount++;
             int attempt = operation.attempt;
             // The task must not keep the operation's value in memory.
@@ -238,8 +244,13 @@ final class DataOperations {
             return;
         }
         operation.pendingProofCount--;
-        if (operation.attempt == attempt) {
-            operation.sentMs = env.scheduler().getNowMs();
+        long nowMs = env.scheduler().getNowMs();
+        if (operation.isUnconfirmed && operation.deadlineMs - nowMs < COMMIT_ALLOWANCE_MS) {
+            // The write would probably still be in flight at its deadline, and so end UNKNOWN.
+            operation.failureCause = UNPROVED_CAUSE;
+            operation.cancelled = true;
+        } else if (operation.attempt == attempt) {
+            operation.sentMs = nowMs;
             confirmIfAwaited(write, node);
         }
     }
@@ -371,6 +382,11 @@ final class DataOperations {
         }
         if (caller.abandonmentTimes != null) {
             attempt.setAbandonmentTime(caller.abandonmentTimes.get(node));
+            // After a conflict it waits at the leader instead of being sent again. A request for a confirmation names no
+            // attempt, so only for the first does it show that no attempt can apply.
+            if (caller.isProvisionallyAbandoned() && operation.attempt == 1) {
+                attempt.setConfirmationDelayMs(caller.proofDelayMs);
+            }
         }
         batcher.addOperation(node, attempt.build());
     }
@@ -621,6 +637,11 @@ final class DataOperations {
     }
 
     private void finishOperation(PendingOperation operation, DataResult result) {
+        if (operation.isUnconfirmed && operation.isInFlight()) {
+            batcher.addWithdrawal(
+                    operation.node,
+                    WriteId.newBuilder().setSession(session).setSequence(operation.sequence).build());
+        }
         windows.releaseSlot(operation);
         pending.remove(operation.sequence);
         chains.removeOperation(operation);

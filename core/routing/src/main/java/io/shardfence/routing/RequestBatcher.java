@@ -66,6 +66,14 @@ final class RequestBatcher {
         flushTask.request();
     }
 
+    void addWithdrawal(int node, WriteId write) {
+        if (getBatch(node).request.getWithdrawnWritesCount() >= Limits.MAX_BATCH_OPERATIONS) {
+            sendBatch(node);
+        }
+        getBatch(node).request.addWithdrawnWrites(write);
+        flushTask.request();
+    }
+
     Int2LongMap copyConfirmedTimes() {
         return confirmedTimes.clone();
     }

@@ -82,8 +82,9 @@ final class LateWriteGuard {
      */
     void admitWrite(PendingOperation pending, long ownershipTime, ObjLongConsumer<PendingOperation> onPass) {
         Attempt attempt = new Attempt(pending, replies.getClock().advanceTime(), ownershipTime, onPass);
-        setConfirmedTime(attempt, pending.confirmedTime());
-        ByteString key = pending.operation().getKey();
+        Operation write = pending.operation();
+        setConfirmedTime(attempt, write.hasAbandonmentTime() ? write.getAbandonmentTime() : pending.confirmedTime());
+        ByteString key = write.getKey();
         if (!queues.containsKey(key) && canPass(attempt)) {
             passAttempt(attempt);
             return;
@@ -134,6 +135,15 @@ final class LateWriteGuard {
                     unconfirmed.remove(attempt.getId());
                     advanceQueue(attempt.pending.operation().getKey());
                 }
+            }
+        }
+    }
+
+    void withdrawWrites(List<WriteId> writes) {
+        for (WriteId write : writes) {
+            Attempt attempt = unconfirmed.get(write);
+            if (attempt != null) {
+                refuseAttempt(attempt);
             }
         }
     }

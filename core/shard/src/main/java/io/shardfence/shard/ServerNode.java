@@ -308,6 +308,7 @@ public final class ServerNode implements Endpoint {
     private void onDataRequest(int peer, DataRequest request) {
         long nowMs = server.getNowMs();
         server.replies().getWriteGuard().confirmWrites(request.getConfirmedWritesList(), request.getConfirmedTime());
+        server.replies().getWriteGuard().withdrawWrites(request.getWithdrawnWritesList());
         request.getWatchedShardsList().forEach(shard -> leaderWatches.addWatch(peer, shard, nowMs));
         if (request.getRequestsTime()) {
             server.replies().announceTime(peer);

@@ -327,6 +327,57 @@ class AbandonedWriteTest {
     }
 
     @Test
+    void writeThatNeedsAProofIsSentOnce() {
+        Caller caller = abandonCaller(router);
+        caller.setProofDelayMs(600);
+        caller.makeAbandonmentProvisional(task -> simulation.getScheduler().schedule(10, () -> {
+            caller.withdrawAbandonment();
+            task.run();
+        }));
+        expectNextWriteToSurvive(otherRouter);
+        List<Operation> attempts = new ArrayList<>();
+        network.addFilter((sender, receiver, lane, message) -> {
+            attempts.addAll(message.getDataRequest().getOperationsList());
+            return true;
+        });
+
+        assertThat(runAbandonedSet(router, caller)).isEqualTo(Status.OK);
+        assertThat(attempts).hasSize(1);
+    }
+
+    @Test
+    void writeThatEndsWithoutAProofDelaysNoOtherWrite() {
+        Caller caller = abandonCaller(router);
+        caller.setProofDelayMs(1_200);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        expectNextWriteToSurvive(otherRouter);
+        DataResult result = simulation.awaitResult(
+                callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, 200, callback));
+
+        assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(runOperation(otherRouter, OPERATION_KIND_SET, 200).status()).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void writeWhoseProofComesJustBeforeItsDeadlineFailsDefinitely() {
+        Caller caller = abandonCaller(router);
+        caller.makeAbandonmentProvisional(proofWaiters::add);
+        expectNextWriteToSurvive(otherRouter);
+        network.addFilter((sender, receiver, lane, message) -> receiver != router.address() || proofWaiters.isEmpty());
+        simulation.getScheduler().schedule(1_750, () -> {
+            caller.withdrawAbandonment();
+            proofWaiters.forEach(Runnable::run);
+        });
+
+        DataResult result = simulation.awaitResult(
+                callback -> router.client().execute(caller, OPERATION_KIND_SET, KEY, KEY, 1_800, callback));
+
+        assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(runOperation(otherRouter, OPERATION_KIND_GET, TIMEOUT_MS).value())
+                .isEqualTo(VALUE);
+    }
+
+    @Test
     void confirmedWriteWithoutAResultEndsUnknown() {
         Caller caller = abandonCaller(router);
         caller.makeAbandonmentProvisional(proofWaiters::add);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The socket stays empty for some round trips. That also withdraws the abandonment.
  *   <li>More input arrives than both kernels can have held.
+ *   <li>New output is acknowledged while almost no input arrives. That takes one round trip.
  *   <li>Output draws no reset.
  *   <li>The router keeps up with a stream that is slower than a link, so only the network can delay a close.
  * </ul>
@@ -46,6 +47,12 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     static final long MIN_INTERVAL_MS = 10;
 
+    /** Less than a full segment. A half-closed socket acknowledges output too, but sends its backlog meanwhile. */
+    static final int MAX_QUIET_INPUT_BYTES = 1_000;
+
+    /** From this interval on, the proofs that need no probe can outlast a write's timeout. */
+    private static final long MIN_SLOW_INTERVAL_MS = 60;
+
     private static final int INTERVAL_ROUND_TRIPS = 3;
     /** In its first interval, a sender in slow start can deliver less than MAX_STREAM_BYTES. */
     private static final int SLOW_STREAM_INTERVAL_COUNT = 2;
@@ -56,6 +63,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private final Function<Channel, TcpState> tcpStateReader;
     private final LoopMonitor monitor;
     private final ReplyQueue replies;
+    private final ProbeRoundTrip roundTrip;
     private final Caller caller;
     private final Supplier<Consumer<Caller>> abandonments;
     private final Runnable turnTrigger;
@@ -75,7 +83,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     private boolean hasBacklog;
 
     /** Input has gone on while a write waited for a proof, and the socket has not stayed empty since. */
-    private boolean isStreaming;
+    private boolean hasStreamedDuringProof;
+    /** The consecutive slow intervals in which the socket has not stayed empty. */
+    private long busyIntervalCount;
+    /** From this many on, the client counts as a stream. It grows with each wrong guess, which delays a reply by an interval. */
+    private long streamIntervalCount = 1;
     /** When a disjoint interval last ended with an empty socket, or else when the abandonment began. */
     private long lastEmptyNs;
     /** A close that the router's own lag may have delayed lies before this offset of the input. */
@@ -129,6 +141,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         this.tcpStateReader = router.tcpStateReader();
         this.monitor = router.monitor();
         this.replies = replies;
+        this.roundTrip = new ProbeRoundTrip(channel, router, replies);
         this.caller = caller;
         this.abandonments = abandonments;
         this.turnTrigger = turnTrigger;
@@ -157,7 +170,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     /** Returns whether the client sends without waiting for replies, so that a write may need a probe before it arrives. */
     boolean isStreaming() {
-        return isStreaming;
+        return hasStreamedDuringProof || busyIntervalCount >= streamIntervalCount;
     }
 
     boolean needsProof() {
@@ -177,6 +190,9 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
     void startChecks() {
         if (!caller.isProvisionallyAbandoned()) {
             return;
+        }
+        if (needsProof() && channel.config().isAutoRead() && roundTrip.canStart()) {
+            startRoundTrip();
         }
         if (!checkScheduled) {
             startProof();
@@ -201,15 +217,33 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         finishAllProofs();
     }
 
-    /** Only the oldest proof spends a probe, which then serves all that are pending. */
+    /** A probe serves all pending proofs. Within an interval only the oldest spends one, because the next interval judges them. */
     private void startProof() {
+        addPendingProof();
+        PendingProof proof = disjointInterval == null ? pendingProofs.peekLast() : pendingProofs.peekFirst();
+        if (proof != null && !proof.hasOutput()) {
+            replies.writeProbe();
+        }
+    }
+
+    private void addPendingProof() {
         if (!newWaiters.isEmpty()) {
             pendingProofs.add(new PendingProof());
             newWaiters.clear();
         }
-        if (!pendingProofs.isEmpty() && !pendingProofs.element().hasOutput()) {
-            replies.writeProbe();
-        }
+    }
+
+    private void startRoundTrip() {
+        addPendingProof();
+        CheckStart start = captureState();
+        roundTrip.start(() -> {
+            if (hasStayedEmpty(start) && readBytes - start.readBytes() < MAX_QUIET_INPUT_BYTES) {
+                // Only a client that sends a command for each reply answers a probe with input.
+                hasStreamedDuringProof |= readBytes > start.readBytes();
+                finishProofs(start::follows);
+            }
+            startChecks();
+        });
     }
 
     private void abandonProvisionally(Consumer<Caller> abandonment) {
@@ -284,6 +318,8 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
             withdrawAbandonment();
             return;
         }
+        boolean isSlow = getIntervalMs(tcpStateReader.apply(channel)) >= MIN_SLOW_INTERVAL_MS;
+        busyIntervalCount = isSlow ? busyIntervalCount + 1 : 0;
         boolean isSocketEmpty = hasStayedEmpty(lastPollStart);
         if (isSocketEmpty) {
             lastEmptyNs = getNowNs();
@@ -291,7 +327,7 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
         boolean keepsUp = isSocketEmpty && readBytes > laggedCloseOffset;
         for (PendingProof proof : pendingProofs) {
             if (start.follows(proof) && start.isReading()) {
-                isStreaming = true;
+                hasStreamedDuringProof = true;
                 proof.keptUpIntervalCount += keepsUp ? 1 : 0;
             }
         }
@@ -345,7 +381,11 @@ final class CloseDetector extends ChannelInboundHandlerAdapter {
 
     private void withdrawAbandonment() {
         caller.withdrawAbandonment();
-        isStreaming = false;
+        if (!hasStreamedDuringProof && isStreaming()) {
+            streamIntervalCount = 4 * busyIntervalCount;
+        }
+        busyIntervalCount = 0;
+        hasStreamedDuringProof = false;
         laggedCloseOffset = 0;
         if (hasBacklog || needsProof()) {
             hasBacklog = false;

@@ -8,10 +8,11 @@ import io.shardfence.protocol.Transactions;
 import io.shardfence.protocol.env.Scheduler.Cancellable;
 import io.shardfence.protocol.wire.OperationKind;
 import io.shardfence.routing.Caller;
-import io.shardfence.routing.KeyTransaction;
 import io.shardfence.routing.KeyTransaction.Step;
+import io.shardfence.routing.KeyTransaction;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -150,7 +151,7 @@ final class OperationWindow {
         cancelWrites();
     }
 
-    /** Releases one operation at a time, or any number of unconditional SETs, which the keyspace keeps in order. */
+    /** Releases one operation or merged transaction at a time, or any number of unconditional SETs, which the keyspace keeps in order. */
     private final class KeyQueue {
         private final ByteString key;
         private final ArrayDeque<QueuedOperation> waiting = new ArrayDeque<>(1);
@@ -164,11 +165,52 @@ final class OperationWindow {
         void releaseOperations() {
             while (!waiting.isEmpty()
                     && (releasedCount == 0 || (releasedSets && waiting.element().isSet()))) {
-                QueuedOperation operation = waiting.remove();
+                QueuedOperation operation = shouldMerge() ? mergeOperations() : waiting.remove();
                 releasedCount++;
                 releasedSets = operation.isSet();
                 ready.add(operation);
             }
+        }
+
+        /**
+         * Behind a backlog each write of a contended key needs a proof of the connection, so a stream that is released one
+         * operation at a time would fall behind. A leading read goes alone, because a retry can lose a transaction's value.
+         * Unconditional SETs need no merging, since they run concurrently.
+         */
+        private boolean shouldMerge() {
+            return releasedCount == 0
+                    && caller.isProvisionallyAbandoned()
+                    && waiting.size() > 1
+                    && waiting.element().isWrite()
+                    && waiting.element().isMergeable()
+                    && !waiting.stream().takeWhile(QueuedOperation::isMergeable).allMatch(QueuedOperation::isSet);
+        }
+
+        /** Replaces the first waiting operations with one transaction, which needs one proof. */
+        private QueuedOperation mergeOperations() {
+            List<QueuedOperation> members = new ArrayList<>();
+            List<Step> steps = new ArrayList<>();
+            int maxValueBytes = recentValueBytes;
+            long replyBytes = 0;
+            while (!waiting.isEmpty() && waiting.element().isMergeable() && replyBytes < MAX_EXPECTED_BYTES) {
+                members.add(waiting.element());
+                Step step = waiting.remove().work.steps().get(0);
+                steps.add(step);
+                maxValueBytes = Math.max(maxValueBytes, step.value().size());
+                replyBytes += step.returnsValue() ? maxValueBytes : 0;
+            }
+            KeyTransaction transaction = new KeyTransaction(key, steps, null);
+            QueuedOperation merged =
+                    new QueuedOperation(this, OperationKind.OPERATION_KIND_TRANSACTION, transaction, result -> {
+                        operationCount -= members.size() - 1;
+                        List<DataResult> results = transaction.getStepResults(result);
+                        for (int index = 0; index < members.size(); index++) {
+                            members.get(index).callback.accept(results.get(index));
+                        }
+                    });
+            merged.index = members.get(0).index;
+            merged.arrivalSeconds = members.get(0).arrivalSeconds;
+            return merged;
         }
 
         void onOperationFinished() {
@@ -181,8 +223,8 @@ final class OperationWindow {
     }
 
     private final class QueuedOperation {
-        private final long index = nextIndex++;
-        private final long arrivalSeconds = outageClock.getCommandArrivalSeconds();
+        private long index = nextIndex++;
+        private long arrivalSeconds = outageClock.getCommandArrivalSeconds();
         private final KeyQueue queue;
         private final OperationKind kind;
         private final KeyTransaction work;
@@ -201,6 +243,11 @@ final class OperationWindow {
 
         boolean isWrite() {
             return !Transactions.isRead(kind);
+        }
+
+        /** Only EXEC has several steps, and it has a watch. */
+        boolean isMergeable() {
+            return work.watch() == null && kind != OperationKind.OPERATION_KIND_WATCH;
         }
 
         boolean isSet() {

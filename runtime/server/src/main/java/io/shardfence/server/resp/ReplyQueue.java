@@ -37,6 +37,7 @@ final class ReplyQueue {
     /** The withheld end of the encoded replies. */
     private byte[] probes = new byte[0];
 
+    private int reservedProbeCount;
     private int writingBytes;
     private long writeCount;
 
@@ -98,15 +99,21 @@ final class ReplyQueue {
      * it withholds some bytes while a further reply is due, as it is if {@code expectsCommand}.
      */
     void writeReadyReplies(boolean needsProbes, boolean expectsCommand) {
+        int depth = slots.size();
         int byteCount = writingBytes < WRITE_BATCH_BYTES ? collectParts() : 0;
         int probeCount = needsProbes && (expectsCommand || !slots.isEmpty())
-                ? Math.max(MIN_PROBE_COUNT, Math.min(MAX_PROBE_COUNT, slots.size() / COMMANDS_PER_PROBE))
+                ? Math.max(MIN_PROBE_COUNT, Math.min(MAX_PROBE_COUNT, depth / COMMANDS_PER_PROBE))
                 : 0;
         if (byteCount > 0) {
             writeBatch(byteCount, probeCount);
         } else if (probeCount == 0 && !isWriting()) {
             writeProbes(0);
         }
+    }
+
+    /** Returns whether {@code count} probes can be written and leave some for the proofs that need no acknowledgment. */
+    boolean hasSpareProbes(int count) {
+        return !isWriting() && probes.length >= count + reservedProbeCount;
     }
 
     /** Writes one withheld byte, if there is any. */
@@ -148,7 +155,9 @@ final class ReplyQueue {
             part.writeTo(output);
             memoryBytes += part.getMemoryBytes();
         } while (!parts.isEmpty() && parts.element().getByteCount() <= output.writableBytes());
-        writeOutput(output, Math.min(probeCount, output.readableBytes() - 1), memoryBytes);
+        int withheldCount = Math.min(probeCount, output.readableBytes() - 1);
+        reservedProbeCount = Math.max(1, withheldCount / 8);
+        writeOutput(output, withheldCount, memoryBytes);
     }
 
     /** Writes all but the last {@code probeCount} bytes of {@code output}. */

@@ -4,10 +4,10 @@ import static io.shardfence.server.resp.TestConnection.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.transport.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -334,15 +334,103 @@ class CloseDetectorTest {
                 .allMatch(timeMs -> (timeMs - proofTimesMs.get(0)) % intervalMs == 0);
     }
 
-    @Test
-    void streamAtALongRoundTripIsProvedBeforeItsFirstWriteExpires() {
-        connection.roundTripMs = 80;
+    /** A stream that has no reply to withhold looks like the backlog of a closed socket. */
+    @ParameterizedTest
+    @CsvSource({"80, 0", "0, 250"})
+    void firstWriteOfAStreamIsNotConfirmedAfterALagOrAtALongRoundTrip(long roundTripMs, long stallMs) {
+        connection.roundTripMs = roundTripMs;
+        connection.stallLoop(stallMs);
 
         // 1.8 s, the timeout of a write.
         streamWrites(360);
 
-        KnownBugs.expectFailure(
-                "marker-2", () -> assertThat(keyspace.getPendingCount()).isPositive());
+        assertThat(keyspace.getPendingCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 80, 150})
+    void streamAtALongRoundTripHasAProbeBeforeItsFirstConflict(long roundTripMs) {
+        connection.roundTripMs = roundTripMs;
+        keyspace.contendedKeys.clear();
+        streamWritesAndReadReplies(200);
+        keyspace.contendedKeys.add("contended");
+        connection.stallLoop(LoopMonitor.MIN_LAG_MS);
+
+        // 1.2 s, for which a leader waits.
+        streamWrites(240);
+
+        assertThat(keyspace.getPendingCount()).isPositive();
+    }
+
+    @Test
+    void clientThatWaitsForEachReplyIsSeldomTakenForAStream() {
+        connection.roundTripMs = 40;
+        String write = encodeCommand("SET", "key", "v".repeat(20_000));
+        int delayedCount = 0;
+        for (int index = 0; index < 300; index++) {
+            StringBuilder reply = new StringBuilder(connection.exchangeBytes(write));
+            delayedCount += reply.length() < OK.length() ? 1 : 0;
+            for (int waitedMs = 0; reply.length() < OK.length(); waitedMs++) {
+                assertThat(waitedMs).isLessThan(300);
+                connection.runLoop(1);
+                reply.append(connection.readReplies());
+            }
+            connection.runLoop(connection.roundTripMs);
+        }
+
+        assertThat(delayedCount).isLessThanOrEqualTo(4);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "acknowledged, true, false, false, 0, true",
+        "answered with a reset or a FIN, false, false, false, 0, false",
+        "not acknowledged, true, true, false, 0, false",
+        "not sent, true, false, true, 0, false",
+        "acknowledged by a socket that still sends a backlog, true, false, false, 1448, false"
+    })
+    void acknowledgedProbeIsAProofWithinOneRoundTrip(
+            String description,
+            boolean isEstablished,
+            boolean isUnacknowledged,
+            boolean isUnsent,
+            int inputBytes,
+            boolean isProved) {
+        connection.tcpState = new TcpState(true, 0, true, false, 0, 0);
+        assertThat(connection.exchangeBytes("PING\n" + CONTENDED_WRITE.repeat(20))).isNotEqualTo("+PONG\r\n");
+        connection.sendBytes(PIPELINE.substring(0, inputBytes));
+        keyspace.logicalTime = 1;
+
+        connection.tcpState = new TcpState(isEstablished, 0, isUnacknowledged, isUnsent, 0, 0);
+        connection.runLoop(2);
+
+        assertThat(keyspace.getPendingCount() > 0).isEqualTo(isProved);
+        assertThat(keyspace.abandonmentTime).as("the time from before the probe").isZero();
+    }
+
+    @Test
+    void mergedOperationsReplyAsSeparateOnesDo() {
+        String value = "v".repeat(1_000);
+        List<String> templates = List.of(
+                "SET contended #", "SET contended # NX", "SET contended # XX", "SET contended # GET",
+                "SET contended # NX GET", "DEL contended", "GET contended", "GET contended", "EXISTS contended");
+        TestConnection reference = new TestConnection(1, null);
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            StringBuilder commands = new StringBuilder(WRITE.repeat(20));
+            StringBuilder expected = new StringBuilder(OK.repeat(20));
+            for (int count = random.nextInt(2, 8); count > 0; count--) {
+                String command = templates.get(random.nextInt(templates.size())).replace("#", round + "." + count + value);
+                commands.append(command).append("\n");
+                expected.append(reference.exchangeBytes(command + "\n"));
+            }
+
+            String output = connection.exchangeBytes(commands.toString());
+            connection.runLoop(PROOF_MS);
+
+            assertThat(output + connection.readReplies()).isEqualTo(expected.toString());
+        }
+        assertThat(connection.budget.getUsedBytes()).isZero();
     }
 
     @Test
@@ -357,8 +445,7 @@ class CloseDetectorTest {
         }
 
         long replyCount = output.toString().lines().count();
-        assertThat(replyCount).isPositive();
-        KnownBugs.expectFailure("proof-1", () -> assertThat(replyCount).isGreaterThan(100));
+        assertThat(replyCount).isGreaterThan(100);
     }
 
     @Test
@@ -371,17 +458,6 @@ class CloseDetectorTest {
         connection.stallLoop(LoopMonitor.MIN_PAUSE_MS);
 
         assertThat(output + streamWritesAndReadReplies(100)).startsWith(OK.repeat(130));
-    }
-
-    @Test
-    void streamAfterALagIsProvedBeforeItsFirstWriteExpires() {
-        connection.stallLoop(LoopMonitor.MIN_LAG_MS);
-
-        // 1.8 s, the timeout of a write.
-        streamWrites(360);
-
-        KnownBugs.expectFailure(
-                "marker-2", () -> assertThat(keyspace.getPendingCount()).isPositive());
     }
 
     @Test
