@@ -47,6 +47,7 @@ public final class ClusterClient implements Endpoint {
     private final RollbackCheck rollbackCheck;
     private final Caller defaultCaller = new Caller();
     private final ShardQueries queries;
+    private final ScanCursors scanCursors;
     private final SharedStatusReads statusReads;
     private @Nullable ObservedEntries observedEntries;
     private final ClientHistory history;
@@ -68,6 +69,7 @@ public final class ClusterClient implements Endpoint {
         paths = new ServerPaths(env);
         operations = new DataOperations(env.withNetwork(paths), routes, leaders, health, restoreToken);
         queries = new ShardQueries(env.withNetwork(paths), routes, leaders, health, restoreToken);
+        scanCursors = new ScanCursors(env, topology, queries);
         rollbackCheck = new RollbackCheck(env, admin, topology, routes, operations::onRollback);
     }
 
@@ -242,6 +244,10 @@ public final class ClusterClient implements Endpoint {
         queries.sendToLeader(ShardQuery.newBuilder().setScanKeys(scan), timeoutMs, callback);
     }
 
+    public ScanCursors getScanCursors() {
+        return scanCursors;
+    }
+
     /** Reads one page of the rows that the replica of {@code shard} on {@code node} has, even if it is damaged. */
     public void salvageRows(int shard, int node, SalvageRows request, long timeoutMs, Consumer<QueryResult> callback) {
         queries.sendToNode(node, ShardQuery.newBuilder().setShard(shard).setSalvageRows(request), timeoutMs, callback);
@@ -288,6 +294,8 @@ public final class ClusterClient implements Endpoint {
             onServerReply(peer, message);
         } else if (message.hasDataRelay()) {
             onRelay(peer, message.getDataRelay());
+        } else if (message.getShardQuery().hasFindCursor()) {
+            scanCursors.onQuery(peer, message.getShardQuery());
         } else if (message.hasAdminReply()) {
             admin.onReply(message.getAdminReply());
         }

@@ -380,6 +380,10 @@ public final class ServerNode implements Endpoint {
     }
 
     private void onQuery(int peer, ShardQuery query) {
+        if (query.hasFindCursor()) {
+            // The router of this process answers.
+            return;
+        }
         ShardReplica shard =
                 query.hasSalvageRows() ? shards.find(query.getShard()) : findServingShard(query.getShard());
         if (query.getBackup().hasLoad() || query.getBackup().hasProbe()) {

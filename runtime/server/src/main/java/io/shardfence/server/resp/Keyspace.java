@@ -8,6 +8,7 @@ import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.routing.Caller;
 import io.shardfence.routing.ClusterClient;
 import io.shardfence.routing.QueryResult;
+import io.shardfence.routing.ScanCursors;
 import java.util.function.Consumer;
 
 /** The rows behind a RESP port. Each callback runs once, on the event loop, and never within the call. */
@@ -32,6 +33,11 @@ interface Keyspace {
     void pollServerTimes();
 
     void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback);
+
+    /** See {@link ScanCursors}. */
+    long saveCursor(RowCursor cursor);
+
+    void findCursor(long handle, Consumer<QueryResult> callback);
 
     static Keyspace create(ClusterClient client) {
         return new Keyspace() {
@@ -64,6 +70,16 @@ interface Keyspace {
             @Override
             public void scanKeys(RowCursor from, int maxKeyCount, Consumer<QueryResult> callback) {
                 client.scanKeys(from, maxKeyCount, TIMEOUT_MS, callback);
+            }
+
+            @Override
+            public long saveCursor(RowCursor cursor) {
+                return client.getScanCursors().saveCursor(cursor);
+            }
+
+            @Override
+            public void findCursor(long handle, Consumer<QueryResult> callback) {
+                client.getScanCursors().findCursor(handle, TIMEOUT_MS, callback);
             }
         };
     }

@@ -2,15 +2,17 @@ package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.protocol.Limits;
+import io.shardfence.protocol.wire.ResultCode;
 import io.shardfence.protocol.wire.Row;
 import io.shardfence.protocol.wire.RowCursor;
 import io.shardfence.protocol.wire.ShardQueryReply;
 import io.shardfence.routing.QueryResult;
 import io.shardfence.transport.MemoryBudget;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** SCAN. Its cursor holds no state of the router; see {@link ScannedKeys}. */
+/** SCAN. See {@link ScannedKeys} for its cursor. */
 final class ScanExecution implements Execution {
     /** Redis's default is 10, but here each call costs a quorum read. */
     private static final int DEFAULT_KEY_COUNT = 250;
@@ -28,8 +30,12 @@ final class ScanExecution implements Execution {
     private final Keyspace keyspace;
     private final int keyCount;
     private final GlobPattern pattern;
-    private final ScannedKeys keys;
-    private RowCursor nextRow;
+    private final long cursor;
+    private final ScannedKeys keys = new ScannedKeys();
+    /** Null until the handle of the cursor is resolved. */
+    private @Nullable RowCursor nextRow;
+
+    private long firstBucket;
     private @Nullable QueryResult fetchedPage;
     private boolean fetching;
     private boolean memoryShort;
@@ -41,9 +47,10 @@ final class ScanExecution implements Execution {
         this.keyspace = keyspace;
         this.keyCount = keyCount;
         this.pattern = pattern;
-        this.keys = new ScannedKeys(cursor);
-        this.nextRow =
-                RowCursor.newBuilder().setPosition(keys.getFirstPosition()).build();
+        this.cursor = cursor;
+        if (!ScannedKeys.hasHandle(cursor)) {
+            setFirstRow(RowCursor.newBuilder().setPosition(ScannedKeys.getFirstPosition(cursor)).build());
+        }
     }
 
     static Execution parseScan(Keyspace keyspace, Request.Command command) {
@@ -51,7 +58,7 @@ final class ScanExecution implements Execution {
             return Execution.createImmediate(command.createArityError());
         }
         long cursor = parseNumber(command.getText(1));
-        if (cursor < 0 || cursor >= ScannedKeys.CURSOR_COUNT) {
+        if (!ScannedKeys.isValidCursor(cursor)) {
             return Execution.createError("ERR invalid cursor '" + command.getText(1) + "'");
         }
         long keyCount = DEFAULT_KEY_COUNT;
@@ -90,13 +97,20 @@ final class ScanExecution implements Execution {
         long keptBytes = reply == null ? keys.getMemoryBytes() : 0;
         memory.bytes.addBytes(keptBytes - heldBytes);
         heldBytes = keptBytes;
-        if (reply == null) {
-            fetchPage(window);
+        if (reply == null && nextRow == null) {
+            keyspace.findCursor(ScannedKeys.getHandle(cursor), beginFetch(window));
+        } else if (reply == null) {
+            fetchPage(window, Objects.requireNonNull(nextRow));
         }
         return reply != null;
     }
 
-    private void fetchPage(OperationWindow window) {
+    private void setFirstRow(RowCursor row) {
+        nextRow = row;
+        firstBucket = ScannedKeys.getBucket(row.getPosition());
+    }
+
+    private void fetchPage(OperationWindow window, RowCursor from) {
         // A page that only finishes a bucket grows with the bucket, so a large tag needs few round trips.
         int pageKeyCount = Math.min(
                 Math.min(MAX_KEY_COUNT, MAX_PAGE_MATCH_COST / pattern.getCostPerByte()),
@@ -111,17 +125,21 @@ final class ScanExecution implements Execution {
         if (isReserved || memory.reserveBytes(pageBytes)) {
             heldBytes += pageBytes;
             pageCount++;
-            fetching = true;
-            long startNs = window.getOutageClock().getRunningNs();
-            keyspace.scanKeys(nextRow, pageKeyCount, result -> {
-                if (!result.isOk()) {
-                    window.getOutageClock().recordFailure(startNs);
-                }
-                fetching = false;
-                fetchedPage = result;
-                window.requestTurn();
-            });
+            keyspace.scanKeys(from, pageKeyCount, beginFetch(window));
         }
+    }
+
+    private Consumer<QueryResult> beginFetch(OperationWindow window) {
+        fetching = true;
+        long startNs = window.getOutageClock().getRunningNs();
+        return result -> {
+            if (!result.isOk()) {
+                window.getOutageClock().recordFailure(startNs);
+            }
+            fetching = false;
+            fetchedPage = result;
+            window.requestTurn();
+        };
     }
 
     private boolean hasEnoughKeys() {
@@ -130,10 +148,17 @@ final class ScanExecution implements Execution {
 
     /** Returns the reply, or null if another page is needed. */
     private @Nullable Reply addPage(QueryResult result) {
-        if (!result.isOk()) {
+        if (result.reply().getCode() == ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED) {
+            return Reply.createError("ERR cursor expired: the router that returned " + cursor
+                    + " has restarted or forgotten it; scan again from 0");
+        } else if (!result.isOk()) {
             return Reply.createError("UNAVAILABLE " + result.reason());
         }
         ShardQueryReply page = result.reply();
+        if (nextRow == null) {
+            setFirstRow(page.getNext());
+            return null;
+        }
         scannedCount += page.getRowsCount();
         for (Row row : page.getRowsList()) {
             if (pattern.matches(row.getKey())) {
@@ -141,23 +166,23 @@ final class ScanExecution implements Execution {
             }
         }
         RowCursor next = page.hasNext() ? skipMismatches(page.getNext()) : null;
-        long nextBucket = ScannedKeys.BUCKET_COUNT;
-        if (next != null) {
-            nextRow = next;
-            nextBucket = ScannedKeys.getBucket(next.getPosition());
+        if (next == null) {
+            return keys.createReplyBefore(ScannedKeys.BUCKET_COUNT);
         }
-        if (keys.isOverLimit()) {
-            return Reply.createError("ERR the keys of one {tag} exceed " + ScannedKeys.SLICE_COUNT + " replies of "
-                    + MultiKeyExecution.MAX_REPLY_BYTES + " bytes; narrow MATCH, or scan with the Java client");
+        nextRow = next;
+        long nextBucket = ScannedKeys.getBucket(next.getPosition());
+        if (nextBucket > firstBucket) {
+            return hasEnoughKeys() ? keys.createReplyBefore(nextBucket) : null;
         }
-        return next == null || (hasEnoughKeys() && nextBucket > keys.getFirstBucket())
-                ? keys.createReply(nextBucket)
+        // A small tag comes whole, whatever COUNT is, because a handle can expire.
+        return memoryShort || scannedCount >= MAX_KEY_COUNT || pageCount >= MAX_PAGE_COUNT
+                ? keys.createReplyWithHandle(keyspace.saveCursor(next))
                 : null;
     }
 
     /**
-     * Skips the rows at the position of {@code from} that lack the pattern's prefix, because a reply cannot end within a
-     * {@code {tag}}, however many keys that has. Returns null at the end of the keyspace.
+     * Skips the rows at the position of {@code from} that lack the pattern's prefix, because a {@code {tag}} can have
+     * any number of them. Returns null at the end of the keyspace.
      */
     private @Nullable RowCursor skipMismatches(RowCursor from) {
         ByteString prefix = pattern.getLiteralPrefix();

@@ -3,86 +3,73 @@ package io.shardfence.server.resp;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shardfence.protocol.Positions;
+import io.shardfence.routing.ScanCursors;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The keys of one SCAN reply. A cursor has 53 bits, so that it is exact as a JavaScript number: a bucket, which is the
- * top 43 bits of a position, and a slice, which is 10 bits of a hash of the whole key. A reply holds whole buckets, or
- * whole slices of one that is too large, as a bucket with a {@code {tag}} can be. Both depend on the key alone.
+ * The keys of one SCAN reply, and its cursor. A cursor has 53 bits, so that it is exact as a JavaScript number. Usually it is a
+ * bucket, which is the top 43 bits of a position, followed by zeros. Inside a large bucket, as that of a {@code {tag}} can be, it
+ * is a handle of {@link ScanCursors} followed by a one.
  */
 final class ScannedKeys {
-    private static final int SLICE_BITS = 10;
+    private static final int CURSOR_BITS = ScanCursors.HANDLE_BITS + 1;
     private static final int BUCKET_BITS = 43;
+    private static final int ZERO_BITS = CURSOR_BITS - BUCKET_BITS;
 
-    static final int SLICE_COUNT = 1 << SLICE_BITS;
     static final long BUCKET_COUNT = 1L << BUCKET_BITS;
-    static final long CURSOR_COUNT = BUCKET_COUNT * SLICE_COUNT;
 
-    private final long firstBucket;
-    private final int startSlice;
     private final List<Entry> entries = new ArrayList<>();
-    /** Below SLICE_COUNT once the first bucket has proved too large. */
-    private int endSlice = SLICE_COUNT;
-
     private long memoryBytes;
 
-    private record Entry(Reply.Bulk key, long bucket, int slice) {}
+    private record Entry(Reply.Bulk key, long bucket) {}
 
-    ScannedKeys(long cursor) {
-        firstBucket = cursor >>> SLICE_BITS;
-        startSlice = (int) (cursor % SLICE_COUNT);
+    static boolean isValidCursor(long cursor) {
+        return cursor >>> CURSOR_BITS == 0 && (hasHandle(cursor) || Long.numberOfTrailingZeros(cursor) >= ZERO_BITS);
+    }
+
+    static boolean hasHandle(long cursor) {
+        return (cursor & 1) == 1;
+    }
+
+    static long getHandle(long cursor) {
+        return cursor >>> 1;
+    }
+
+    /** For a cursor without a handle. */
+    static long getFirstPosition(long cursor) {
+        return cursor << (Long.SIZE - CURSOR_BITS);
     }
 
     static long getBucket(long position) {
         return position >>> (Long.SIZE - BUCKET_BITS);
     }
 
-    long getFirstBucket() {
-        return firstBucket;
-    }
-
-    long getFirstPosition() {
-        return firstBucket << (Long.SIZE - BUCKET_BITS);
-    }
-
     long getMemoryBytes() {
         return memoryBytes;
     }
 
-    /** Returns whether a single slice exceeds the limit of a reply. */
-    boolean isOverLimit() {
-        return memoryBytes > MultiKeyExecution.MAX_REPLY_BYTES;
-    }
-
-    /** Keys must be added in the order of their positions. */
     void addKey(ByteString key) {
-        long bucket = getBucket(Positions.hashKey(key));
-        int slice = (int) (Positions.hashWholeKey(key) & (SLICE_COUNT - 1));
-        if (bucket == firstBucket ? slice < startSlice || slice >= endSlice : endSlice < SLICE_COUNT) {
-            return;
-        }
         // A copy, because the key would keep its whole page in memory.
         Reply.Bulk copy = new Reply.Bulk(UnsafeByteOperations.unsafeWrap(key.toByteArray()));
-        entries.add(new Entry(copy, bucket, slice));
+        entries.add(new Entry(copy, getBucket(Positions.hashKey(key))));
         memoryBytes += copy.getMemoryBytes();
-        while (isOverLimit() && endSlice - startSlice > 1) {
-            endSlice = (startSlice + endSlice) / 2;
-            entries.removeIf(entry -> entry.bucket() != firstBucket || entry.slice() >= endSlice);
-            memoryBytes = entries.stream()
-                    .mapToLong(entry -> entry.key().getMemoryBytes())
-                    .sum();
-        }
     }
 
     /** Leaves out the keys of the unfinished bucket {@code nextBucket}, which the next call returns. */
-    Reply createReply(long nextBucket) {
-        long cursor = endSlice < SLICE_COUNT ? firstBucket * SLICE_COUNT + endSlice : nextBucket * SLICE_COUNT;
+    Reply createReplyBefore(long nextBucket) {
+        return createReply((nextBucket % BUCKET_COUNT) << ZERO_BITS, nextBucket);
+    }
+
+    Reply createReplyWithHandle(long handle) {
+        return createReply(handle << 1 | 1, BUCKET_COUNT);
+    }
+
+    private Reply createReply(long cursor, long endBucket) {
         List<Reply> keys = entries.stream()
-                .filter(entry -> entry.bucket() < nextBucket)
+                .filter(entry -> entry.bucket() < endBucket)
                 .<Reply>map(Entry::key)
                 .toList();
-        return Reply.createArray(
-                List.of(Reply.createBulk(Long.toString(cursor % CURSOR_COUNT)), Reply.createArray(keys)));
+        return Reply.createArray(List.of(Reply.createBulk(Long.toString(cursor)), Reply.createArray(keys)));
     }
 }

@@ -1,8 +1,8 @@
 package io.shardfence.server.resp;
 
 import com.google.protobuf.ByteString;
-import io.shardfence.client.DataResult;
 import io.shardfence.client.DataResult.Status;
+import io.shardfence.client.DataResult;
 import io.shardfence.protocol.Positions;
 import io.shardfence.protocol.Protos;
 import io.shardfence.protocol.Transactions;
@@ -15,6 +15,7 @@ import io.shardfence.protocol.wire.Transaction;
 import io.shardfence.routing.Caller;
 import io.shardfence.routing.KeyTransaction;
 import io.shardfence.routing.QueryResult;
+import io.shardfence.routing.ScanCursors;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,6 +52,7 @@ final class FakeKeyspace implements Keyspace {
     private final List<Runnable> pending = new ArrayList<>();
     private final Map<ByteString, Long> latestSets = new HashMap<>();
     private final Map<ByteString, Long> writeCounts = new HashMap<>();
+    private final Map<Long, RowCursor> cursors = new HashMap<>();
     private final Random random;
     private long lastSequence;
 
@@ -122,6 +124,21 @@ final class FakeKeyspace implements Keyspace {
             }
             callback.accept(new QueryResult(page.build(), 1, ""));
         });
+    }
+
+    @Override
+    public long saveCursor(RowCursor cursor) {
+        long handle = random.nextLong(1L << ScanCursors.HANDLE_BITS);
+        cursors.put(handle, cursor);
+        return handle;
+    }
+
+    @Override
+    public void findCursor(long handle, Consumer<QueryResult> callback) {
+        ShardQueryReply.Builder reply = cursors.containsKey(handle)
+                ? ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_OK).setNext(cursors.get(handle))
+                : ShardQueryReply.newBuilder().setCode(ResultCode.RESULT_CODE_SNAPSHOT_EXPIRED);
+        pending.add(() -> callback.accept(new QueryResult(reply.build(), 1, "")));
     }
 
     void addRow(String key) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shardfence.client.DataResult.Status;
-import io.shardfence.fakes.KnownBugs;
 import io.shardfence.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +53,8 @@ class RespCommandsTest {
                 "SCAN",
                 "SCAN x",
                 "SCAN -1",
+                "SCAN 512",
+                "SCAN 12345",
                 "SCAN 0 COUNT 0",
                 "SCAN 0 COUNT",
                 "CONFIG SET a b",
@@ -184,7 +185,7 @@ class RespCommandsTest {
             scannedCounts.add(connection.keyspace.scannedCount);
         } while (!cursor.equals("0"));
 
-        KnownBugs.expectFailure("stock-3", () -> assertThat(scannedCounts).allMatch(count -> count < rowCount / 2));
+        assertThat(scannedCounts).allMatch(count -> count < rowCount / 2);
     }
 
     @Test
