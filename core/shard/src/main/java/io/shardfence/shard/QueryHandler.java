@@ -94,7 +94,7 @@ final class QueryHandler {
                     cuts.handleQuery(query.getBackup(), respond);
                 }
             }
-            case QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
+            case FIND_CURSOR, QUERY_NOT_SET -> respond.accept(createReply(ResultCode.RESULT_CODE_INVALID));
         }
     }
 

@@ -26,8 +26,8 @@ sealed interface Reply {
     /** Returns the sum over the parts. */
     long getMemoryBytes();
 
-    default boolean isError() {
-        return this instanceof Line line && line.type() == '-';
+    static boolean isError(Reply reply) {
+        return reply instanceof Line line && line.type() == '-';
     }
 
     static Reply createStatus(String text) {

@@ -102,7 +102,7 @@ final class TransactionCommands {
 
     /** Queues {@code parsed}, which is a {@link RowCommand} or has its reply already. An error aborts the transaction. */
     Execution queueCommand(Request.Command command, Execution parsed) {
-        if (parsed instanceof Execution.Immediate immediate && immediate.reply().isError()) {
+        if (parsed instanceof Execution.Immediate immediate && Reply.isError(immediate.reply())) {
             return refuseCommand(parsed);
         } else if (queue == null || queue.hasError || watch == null) {
             // EXEC will fail, so nothing is kept.
